@@ -141,8 +141,16 @@ impl Route {
 }
 
 impl Bundle {
+    /// A spare of an emergency, for a place where its recipient may be, keeps its lane unless it is deferred. Where a
+    /// modem's duty runs short, the next lane can stand still for most of an hour.
     pub fn lane(&self) -> Lane {
-        self.route.standing.lane(self.envelope.kind)
+        match (self.envelope.kind, &self.route) {
+            (
+                Kind::Emergency,
+                Route { redirects: 3, standing: Standing::Repair, deferral: Deferral::NONE, .. },
+            ) => Lane::Emergency,
+            (kind, route) => route.standing.lane(kind),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! An answer sets out as an urgent receipt. Where emergencies leave no lull, or only their own reserve of duty, that
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
-//! node, and they share a frame. So does urgent news of a move, much later: those emergencies may be mail that circles for want of it.
+//! node, and they share a frame. So does urgent news of a move, for want of which an emergency may wait, and much later any other urgent note.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use harbor_store::{Disk, Key};
 
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Place, Role};
+use crate::whereabouts::is_batch;
 
 /// About as many as fill a frame.
 const MOST_AT_ONCE: usize = 6;
@@ -20,6 +21,8 @@ const MOST_AT_ONCE: usize = 6;
 const PACE: Duration = Duration::from_secs(2);
 /// It may run so many answers ahead of that pace.
 const MOST_AHEAD: u32 = 6;
+/// A phone may be on for only a minute.
+const MOVE_OVERDUE: Duration = Duration::from_secs(10);
 const NOTE_OVERDUE: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
@@ -43,7 +46,15 @@ impl Answers {
             if let Some(entry) =
                 cx.custody.index.get(key).filter(|it| it.role != Role::Note || it.lane.is_urgent())
             {
-                let patience = if entry.role == Role::Note { NOTE_OVERDUE } else { Call::ANSWER_OVERDUE };
+                let patience = match entry.role {
+                    Role::Note
+                        if cx.custody.bundle(cx.now, key).is_some_and(|it| is_batch(&it.envelope.sealed)) =>
+                    {
+                        MOVE_OVERDUE
+                    }
+                    Role::Note => NOTE_OVERDUE,
+                    _ => Call::ANSWER_OVERDUE,
+                };
                 let overdue_at = cx.now + patience.saturating_sub(entry.age(second));
                 self.held.insert((overdue_at, key), entry.fingerprint);
             }

@@ -57,7 +57,13 @@ impl Apps {
         cx.custody.set_place(key, Place::Visiting(until));
         cx.custody.note_wait(key, entry);
         cx.custody.review_at(until);
+        self.host(cx, key, entry, &claimants);
+    }
+
+    /// For a bundle that is visiting.
+    fn host<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, claimants: &[Claimant]) {
         claimants.iter().filter_map(|claimant| claimant.app).for_each(|app| self.offer(app, key, entry.lane));
+        self.searches.widen(cx, key, entry, false);
     }
 
     /// The sweep's look at a bundle that waits here for its recipient, at their keeper or elsewhere.
@@ -92,10 +98,7 @@ impl Apps {
             let keeper = keeper(cx, entry);
             cx.custody.send_on(key, Course::to(keeper, Stage::Open));
         } else if entry.place != Place::Mailbox {
-            claimants
-                .iter()
-                .filter_map(|claimant| claimant.app)
-                .for_each(|app| self.offer(app, key, entry.lane));
+            has_news.then(|| self.host(cx, key, entry, &claimants));
         } else if has_news || claimants.iter().any(|claimant| claimant.at != cx.me) {
             self.forward(cx, key, entry, &claimants);
         }
@@ -103,6 +106,7 @@ impl Apps {
 
     /// The keeper gives each claimant their turn, or holds it for them until they have a route.
     fn forward<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, claimants: &[Claimant]) {
+        self.searches.widen(cx, key, entry, true);
         for &Claimant { id, at, app } in claimants {
             if let Some(app) = app {
                 self.offer(app, key, entry.lane);
@@ -119,9 +123,6 @@ impl Apps {
             } else {
                 cx.custody.rest(cx.now, key, TERMS[0] + entry.age(cx.custody.clock.second(cx.now)) / 8);
             }
-        }
-        if claimants.iter().all(|it| it.at != cx.me && !cx.routes.has_route(cx.now, it.at)) {
-            self.searches.widen(cx, key, entry);
         }
         self.close_round(cx, key, entry);
     }

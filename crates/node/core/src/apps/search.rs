@@ -1,7 +1,7 @@
-//! An emergency that waits at an heir, for a recipient of whom it has no word.
+//! An emergency that waits for a recipient whose app is not here.
 //!
-//! Past a small allowance, notes travel as texts, so that word may be an hour away. The heir keeps the emergency, and sends a spare copy to
-//! each shelter that it knows of. The copy waits there for the recipient, and is dropped if they don't come.
+//! Word of their move may be an hour away if they have joined a crowd. So the node keeps the emergency, and sends a spare copy to each
+//! crowded shelter. An heir with no word of them tries other shelters too. A spare waits there, and is dropped if they don't come.
 
 use std::time::Duration;
 
@@ -28,10 +28,14 @@ const MOST_SEARCHES: usize = 2048;
 pub struct Searches(FxHashMap<(Mailbox, Fingerprint), (Vec<NodeId>, Instant)>);
 
 impl Searches {
-    /// Call it whenever the keeper has found nowhere to send a bundle, since it may have heard of more shelters.
-    pub fn widen<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+    /// Call it whenever a bundle that is bound for this node is dealt with, since this node may have heard of more shelters.
+    pub fn widen<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, is_keeper: bool) {
         let is_young = entry.age(cx.custody.clock.second(cx.now)) < SEARCH_TIME;
-        if !entry.lane.is_urgent() || entry.to.home == cx.me || !is_young {
+        if !entry.lane.is_urgent() || is_spare(entry) || !is_young {
+            return;
+        }
+        let shelters = shelters_for(cx, entry, is_keeper);
+        if shelters.is_empty() {
             return;
         }
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
@@ -43,7 +47,7 @@ impl Searches {
         }
         let (searched, _) =
             self.0.entry((entry.to, entry.fingerprint)).or_insert((Vec::new(), cx.now + SEARCH_TIME));
-        for shelter in cx.directory.shelters(entry.to.home) {
+        for shelter in shelters {
             if searched.len() < MOST_SHELTERS
                 && !searched.contains(&shelter)
                 && cx.routes.has_route(cx.now, shelter)
@@ -54,6 +58,28 @@ impl Searches {
             }
         }
     }
+}
+
+/// The likeliest first.
+fn shelters_for<D>(cx: &mut Context<D>, entry: &Entry, is_keeper: bool) -> Vec<NodeId> {
+    let claimants = Vec::from_iter(cx.directory.claimants(entry.to));
+    let crowded = Vec::from_iter(cx.directory.crowds.of(cx.now, entry.to.home));
+    if !claimants.is_empty() && claimants.iter().all(|it| it.app.is_some()) {
+        return Vec::new();
+    }
+    let is_lost = is_keeper
+        && entry.to.home != cx.me
+        && claimants.iter().all(|it| it.at != cx.me && !cx.routes.has_route(cx.now, it.at));
+    if !is_lost && crowded.len() <= MOST_SHELTERS {
+        return crowded
+            .into_iter()
+            .filter(|&at| !is_keeper || claimants.iter().all(|it| it.at != at))
+            .collect();
+    }
+    let mut shelters = cx.directory.shelters(entry.to.home);
+    shelters.retain(|shelter| is_lost || crowded.contains(shelter));
+    shelters.sort_by_key(|shelter| !crowded.contains(shelter));
+    shelters
 }
 
 /// No first copy ever travels as a repair, so this one is not all that is left of its message.

@@ -20,7 +20,8 @@ const CLAIMANTS_TURN: Duration = Duration::from_secs(600);
 /// but that may have been long ago.
 pub fn address_new<D>(cx: &Context<D>, to: Mailbox, seen_at: Option<NodeId>) -> Course {
     let places = || cx.directory.claimants(to).map(|claimant| claimant.at);
-    let seen_at = seen_at.filter(|&at| places().next().is_none() || places().any(|place| place == at));
+    let may_be_at = |at| places().chain(cx.directory.crowds.of(cx.now, to.home)).any(|place| place == at);
+    let seen_at = seen_at.filter(|&at| places().next().is_none() || may_be_at(at));
     seen_at.map_or(Course::to(to.home, Stage::Open), |at| Course::to(at, Stage::Hinted))
 }
 

@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Call, Lane, Route, Standing};
+use harbor_bundle::{Bundle, Call, Deferral, Kind, Lane, Route, Standing};
 use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Journey};
 use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
-use super::announcing::pass_on;
+use super::batches::pass_on;
 use crate::apps::{Apps, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
@@ -26,6 +26,7 @@ const STALE_HINT: Duration = Duration::from_secs(3600);
 impl Whereabouts {
     /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
     pub fn look_past_window<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        self.inquire(cx, entry);
         if entry.marks.has_detoured()
             || !is_barred(cx, entry, entry.course.target) && !awaits_window(cx, key, entry)
         {
@@ -148,5 +149,10 @@ pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) 
 
 fn spare(bundle: &Bundle, place: NodeId) -> Bundle {
     let route = Course::to(place, Stage::Copy).onto(bundle.route.clone());
-    Bundle { route: Route { standing: Standing::Repair, ..route }, ..bundle.clone() }
+    let deferral = match bundle.envelope.kind {
+        Kind::Emergency if bundle.lane() == Lane::Emergency => Deferral::NONE,
+        Kind::Emergency if route.deferral == Deferral::NONE => Deferral(1),
+        _ => route.deferral,
+    };
+    Bundle { route: Route { standing: Standing::Repair, deferral, ..route }, ..bundle.clone() }
 }

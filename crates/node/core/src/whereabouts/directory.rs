@@ -10,7 +10,9 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key, Store};
 use serde::{Deserialize, Serialize};
 
-use super::Note;
+use super::coverage::Coverage;
+use super::crowds::Crowds;
+use super::{Note, WORD_LIFE};
 use crate::apps::AppId;
 use crate::custody::Sender;
 use crate::custody::record::RESIDENT_V1;
@@ -31,8 +33,8 @@ pub struct Directory {
     records_left: i64,
     /// So many are not for other homes' residents.
     own_records: i64,
-    /// Equal on two nodes that know the same signed notes.
-    digest: u128,
+    pub coverage: Coverage,
+    pub crowds: Crowds,
 }
 
 pub struct Resident {
@@ -46,6 +48,8 @@ pub struct Resident {
     pub since: Option<Duration>,
     /// The node that they last came here from, if that was since this one started.
     pub previous: Option<NodeId>,
+    /// This node is their home's heir, or had them on disk at its start.
+    is_ward: bool,
     record: Option<Key>,
 }
 
@@ -75,12 +79,18 @@ impl Resident {
             has_attached: false,
             since: None,
             previous: None,
+            is_ward: false,
             record: None,
         }
     }
 
     pub fn signed(&self) -> Option<&Signed> {
         self.note.as_ref()?.signed.as_deref()
+    }
+
+    /// A node's word lapses, and then any note replaces it.
+    pub fn note_holds(&self, now: Instant) -> bool {
+        self.signed().is_some() || now - self.heard_of < WORD_LIFE
     }
 
     /// An attached app outranks any note.
@@ -99,8 +109,9 @@ impl Resident {
     }
 
     /// A signature is as good as a hash of what it signs.
-    fn digest(&self) -> u128 {
-        self.signed().map_or(0, |note| u128::from_le_bytes(std::array::from_fn(|n| note.signature.0[0][n])))
+    fn digest(&self) -> Option<u128> {
+        let of_signed = |note: &Signed| u128::from_le_bytes(std::array::from_fn(|n| note.signature.0[0][n]));
+        self.note.as_ref().map(|_| self.signed().map_or(0, of_signed))
     }
 }
 
@@ -113,7 +124,8 @@ impl Directory {
             attached: 0,
             records_left,
             own_records: records_left / 2,
-            digest: 0,
+            coverage: Coverage::default(),
+            crowds: Crowds::default(),
         }
     }
 
@@ -121,14 +133,14 @@ impl Directory {
     /// that this one makes needless, if any: a crash can bring back one that had been removed.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> Option<Option<Key>> {
         let (id, resident) = decode(bytes)?;
-        let resident = Resident { record: Some(record), ..resident };
+        let resident = Resident { record: Some(record), is_ward: true, ..resident };
         let stamp = |resident: &Resident| resident.note.as_ref().map(|note| note.stamp_ms);
         if self.get(id).is_some_and(|known| stamp(known) >= stamp(&resident)) {
             return Some(Some(record));
         }
-        self.digest ^= resident.digest();
+        self.coverage.count(id, resident.digest(), 1);
         let older = self.residents.insert(id, resident);
-        self.digest ^= older.as_ref().map_or(0, Resident::digest);
+        self.coverage.count(id, older.as_ref().and_then(Resident::digest), -1);
         self.records_left -= i64::from(older.is_none());
         Some(older.and_then(|older| older.record))
     }
@@ -175,17 +187,40 @@ impl Directory {
         self.claimants(mailbox).any(|claimant| claimant.app.is_some())
     }
 
-    pub fn digest(&self) -> u128 {
-        self.digest
+    /// The signed notes that gossip covers, each with its part, which is its key's second byte.
+    pub fn gossiped_after(&self, id: Option<Sender>) -> impl Iterator<Item = (usize, &Resident, &Signed)> {
+        let covered = self.after(id).take_while(|&(&id, _)| self.coverage.covers(id));
+        covered.filter_map(|(id, resident)| Some((id.0[1].into(), resident, resident.signed()?)))
     }
 
-    /// A digest for each first byte of a key.
     pub fn part_digests(&self) -> Vec<u64> {
         let mut parts = vec![0; PARTS];
-        self.residents
-            .iter()
-            .for_each(|(id, resident)| parts[usize::from(id.0[0])] ^= resident.digest() as u64);
+        self.gossiped_after(None).for_each(|(part, it, _)| parts[part] ^= it.digest().unwrap_or(0) as u64);
         parts
+    }
+
+    /// Lowers the breadth of gossip, and forgets the strangers of whom it will say no more.
+    pub fn narrow<D: Disk>(&mut self, store: &mut Store<D>, breadth: u8) {
+        if self.coverage.narrow(breadth) {
+            let stale =
+                self.after(None).filter(|&(&id, it)| !self.coverage.covers(id) && !it.is_ours(self.me));
+            Vec::from_iter(stale.map(|(&id, _)| id))
+                .into_iter()
+                .for_each(|id| self.forget_stranger(store, id));
+        }
+    }
+
+    /// A stranger has never been here, and their mail never comes here to wait.
+    pub fn forget_stranger<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
+        if self.get(id).is_some_and(|it| it.home != self.me && it.since.is_none() && !it.is_ward) {
+            self.forget(store, id);
+        }
+    }
+
+    fn forget<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
+        let Some(resident) = self.residents.remove(&id) else { return };
+        self.coverage.count(id, resident.digest(), -1);
+        self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
     }
 
     pub fn set_app(&mut self, now: Instant, id: Sender, app: Option<AppId>) {
@@ -204,17 +239,20 @@ impl Directory {
         home: NodeId,
         change: impl FnOnce(&mut Resident),
     ) {
+        if let Some(breadth) = self.coverage.narrower() {
+            self.narrow(store, breadth);
+        }
         if self.residents.len() - self.attached > MAX_ABSENT {
             self.evict(store);
         }
         let resident = self.residents.entry(id).or_insert(Resident::new(home));
         let before = encode(id, resident);
-        self.digest ^= resident.digest();
+        self.coverage.count(id, resident.digest(), -1);
         if std::mem::replace(&mut resident.home, home) != home {
             resident.note = None;
         }
         change(resident);
-        self.digest ^= resident.digest();
+        self.coverage.count(id, resident.digest(), 1);
         let bytes = encode(id, resident);
         match resident.record {
             // If this fails, a restart finds the older note, and gossip or a refresh corrects it.
@@ -231,7 +269,7 @@ impl Directory {
     pub fn introduce<D: Disk>(&mut self, store: &mut Store<D>, id: Sender, home: NodeId) -> bool {
         let is_new = !self.residents.contains_key(&id);
         if is_new {
-            self.update(store, id, home, |_| {});
+            self.update(store, id, home, |resident| resident.is_ward = true);
             // They leave half of the heirs' part to those who have moved.
             if self.records_left > self.own_records * 3 / 2 {
                 self.keep_as_heir(store, id);
@@ -243,9 +281,9 @@ impl Directory {
     /// Keeps a resident on disk although they are elsewhere, as their mail comes here if their home is lost. The link that
     /// brought their note may be gone too by then.
     pub fn keep_as_heir<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
-        if let Some(resident) = self.residents.get_mut(&id).filter(|resident| resident.record.is_none())
-            && self.records_left > self.own_records
-        {
+        let Some(resident) = self.residents.get_mut(&id) else { return };
+        resident.is_ward = true;
+        if resident.record.is_none() && self.records_left > self.own_records {
             resident.record = store.put(&encode(id, resident)).ok();
             self.records_left -= i64::from(resident.record.is_some());
         }
@@ -254,8 +292,11 @@ impl Directory {
     /// Forgets an eighth of the absent: strangers first, and then the longest silent of the most crowded
     /// places. So keys that are minted at one gateway displace nobody who is elsewhere.
     fn evict<D: Disk>(&mut self, store: &mut Store<D>) {
-        let mut absent: Vec<_> =
-            self.residents.iter().filter(|(_, resident)| resident.app.is_none()).collect();
+        // Gossip would bring a covered note back.
+        let may_go = |&(&id, it): &(_, &Resident)| {
+            it.app.is_none() && (it.note.is_none() || !self.coverage.covers(id))
+        };
+        let mut absent: Vec<_> = self.residents.iter().filter(may_go).collect();
         absent.sort_by_key(|(_, resident)| Reverse(resident.heard_of));
         let (mut crowds, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
         for (&id, resident) in absent {
@@ -264,11 +305,7 @@ impl Directory {
             ranked.push((resident.is_ours(self.me), Reverse(*crowd), id));
         }
         ranked.sort_unstable();
-        for (.., id) in &ranked[..ranked.len() / 8] {
-            let Some(resident) = self.residents.remove(id) else { continue };
-            self.digest ^= resident.digest();
-            self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
-        }
+        ranked[..ranked.len() / 8].iter().for_each(|&(.., id)| self.forget(store, id));
     }
 }
 

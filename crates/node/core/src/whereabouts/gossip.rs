@@ -1,4 +1,4 @@
-//! Notes over IP links, where bytes are cheap: every new note floods, and two nodes that meet with
+//! Notes over IP links, where bytes are cheap: every new note that is [covered](super::coverage) floods, and two nodes that meet with
 //! different digests send each other the parts in which they differ. So what one short call brought is not sent at the next.
 
 use std::collections::BTreeMap;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
 use super::directory::PARTS;
+use super::inquiries::Inquiry;
 use super::register::Word;
 use super::releases::Release;
 use crate::context::Context;
@@ -34,6 +35,9 @@ pub enum Message {
     Parts(Vec<(u8, [u8; 8])>),
     Register(Address, Word),
     Post(Address, Letter),
+    /// Gossip covers no more than this.
+    Breadth(u8),
+    Inquiry(Address, Inquiry),
 }
 
 #[derive(Default)]
@@ -43,6 +47,8 @@ pub struct Gossip {
     /// Every neighbour that has been up. Where it is being sent notes to catch up: how far that has come.
     neighbours: BTreeMap<NodeId, Option<Cursor>>,
     next_batch: Option<Instant>,
+    /// What the neighbours have been told.
+    breadth: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +64,11 @@ impl Message {
     }
 }
 
+/// Whether this node takes up what gossip says of a resident.
+pub(super) fn is_wanted<D>(cx: &Context<D>, id: Sender) -> bool {
+    cx.directory.coverage.covers(id) || cx.directory.get(id).is_some()
+}
+
 impl Gossip {
     pub fn spread(&mut self, note: Signed, from: Option<NodeId>) {
         self.fresh.push((note, from));
@@ -71,12 +82,13 @@ impl Gossip {
 impl Whereabouts {
     pub fn greet<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId) {
         self.gossip.neighbours.insert(neighbour, None);
-        self.say(cx, neighbour, &Message::Digest(cx.directory.digest()));
+        cx.directory.coverage.breadth().inspect(|&it| self.say(cx, neighbour, &Message::Breadth(it)));
+        self.say(cx, neighbour, &Message::Digest(cx.directory.coverage.digest()));
     }
 
     pub fn hear_gossip<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, bytes: &[u8]) {
         match postcard::from_bytes(bytes) {
-            Ok(Message::Digest(digest)) if digest == cx.directory.digest() => {}
+            Ok(Message::Digest(digest)) if digest == cx.directory.coverage.digest() => {}
             Ok(Message::Digest(_)) => {
                 let parts = (0..=u8::MAX).zip(cx.directory.part_digests()).filter(|&(_, digest)| digest != 0);
                 let parts = parts.map(|(part, digest)| (part, digest.to_le_bytes())).collect();
@@ -92,12 +104,18 @@ impl Whereabouts {
                 self.gossip.next_batch.get_or_insert(cx.now);
             }
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
-                notes.into_iter().for_each(|note| _ = self.learn_signed(cx, note, Some(neighbour)));
+                for note in notes {
+                    is_wanted(cx, Sender::of(&note.key))
+                        .then(|| self.learn_signed(cx, note, Some(neighbour)));
+                }
             }
-            Ok(Message::Batch(home, batch)) => _ = self.open_batch(cx, home, &batch),
+            Ok(Message::Batch(home, batch)) => _ = self.open_batch(cx, home, &batch, true),
+            Ok(Message::Breadth(breadth)) => cx.directory.narrow(cx.custody.store_mut(), breadth),
+            Ok(Message::Inquiry(to, inquiry)) if to.node == cx.me => self.hear_inquiry(cx, inquiry),
+            Ok(Message::Inquiry(to, inquiry)) => to.send(cx, |to| Message::Inquiry(to, inquiry)),
             Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
-            Ok(Message::Register(to, word)) if to.node == cx.me => word.hear(cx),
+            Ok(Message::Register(to, word)) if to.node == cx.me => self.hear_register(cx, word),
             Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
             Ok(Message::Post(to, letter)) if to.node == cx.me => post::deliver(cx, letter),
             Ok(Message::Post(to, letter)) => to.send(cx, |to| Message::Post(to, letter)),
@@ -106,11 +124,19 @@ impl Whereabouts {
     }
 
     pub(super) fn spread_batch<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, batch: &[u8]) {
-        let message = Message::Batch(home, batch.to_vec());
-        self.gossip.neighbours.clone().into_keys().for_each(|neighbour| self.say(cx, neighbour, &message));
+        self.say_to_all(cx, &Message::Batch(home, batch.to_vec()));
+    }
+
+    fn say_to_all<D: Disk>(&mut self, cx: &mut Context<D>, message: &Message) {
+        self.gossip.neighbours.clone().into_keys().for_each(|neighbour| self.say(cx, neighbour, message));
     }
 
     pub(super) fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if let Some(breadth) =
+            cx.directory.coverage.breadth().filter(|&it| self.gossip.breadth.replace(it) != Some(it))
+        {
+            self.say_to_all(cx, &Message::Breadth(breadth));
+        }
         let is_due = self.gossip.next_batch.take_if(|next| *next <= cx.now).is_some();
         if self.gossip.fresh.is_empty() && !is_due {
             return;
@@ -127,8 +153,8 @@ impl Whereabouts {
     }
 
     fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, cursor: Cursor) {
-        let owed = cx.directory.after(cursor.last).filter(|(id, _)| cursor.differs[usize::from(id.0[0])]);
-        let notes: Vec<_> = owed.filter_map(|(_, known)| known.signed()).take(BATCH).copied().collect();
+        let owed = cx.directory.gossiped_after(cursor.last).filter(|&(part, ..)| cursor.differs[part]);
+        let notes: Vec<_> = owed.map(|(.., note)| *note).take(BATCH).collect();
         let rest =
             notes.last().map(|note| Cursor { last: Some(Sender::of(&note.key)), differs: cursor.differs });
         self.gossip.neighbours.insert(neighbour, rest);

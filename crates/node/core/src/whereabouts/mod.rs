@@ -1,14 +1,20 @@
 //! Who is where.
 //!
-//! The `directory` holds the residents who have attached here, and the latest note of each one who has
-//! moved. Notes reach every node by `gossip` over IP links, and by `announcing` elsewhere only the
-//! *keeper* of their resident's mail: the home, or its first standing heir. The `register` tells the heirs of the rest.
+//! The `directory` holds the residents who have attached here, and the latest note of each one who has moved. Notes within the
+//! `coverage` reach every node by `gossip` over IP links. Any other way they go by `announcing`, in `batches`, only to the node
+//! last visited and the *keeper* of their resident's mail: the home, or its first standing heir. Those hear of `crowds` whose
+//! news is late. The `register` tells the heirs, and other nodes make `inquiries`.
 
 pub mod addressing;
 mod announcing;
+mod batches;
+mod coverage;
+mod crowds;
 pub mod detours;
 mod directory;
 pub mod gossip;
+mod inquiries;
+mod refreshing;
 mod register;
 pub mod releases;
 
@@ -24,10 +30,11 @@ use crate::apps::AppId;
 use crate::context::Context;
 use crate::custody::Sender;
 use announcing::Announcements;
-pub use announcing::DESK_NOTE_V1;
+pub use batches::{DESK_NOTE_V1, is_batch};
 use directory::Resident;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;
+use inquiries::Inquiries;
 use register::Register;
 
 /// A node speaks for a visitor for this long after they were last attached. Its word lasts as long, so a
@@ -53,6 +60,7 @@ pub struct Whereabouts {
     gossip: Gossip,
     announcements: Announcements,
     register: Register,
+    inquiries: Inquiries,
     /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
 }
@@ -63,6 +71,7 @@ impl Whereabouts {
             gossip: Gossip::default(),
             announcements: Announcements::new(now),
             register: Register::default(),
+            inquiries: Inquiries::default(),
             superseded: Vec::new(),
         }
     }
@@ -90,7 +99,7 @@ impl Whereabouts {
         // A restart may have swallowed their note before it left.
         let is_first_visit = cx.directory.get(id).is_none_or(|known| !known.has_attached);
         if home == cx.me && cx.directory.get(id).is_none_or(|known| known.home != home) {
-            self.register.add(id);
+            self.register.note_change(id);
         }
         cx.directory.update(cx.custody.store_mut(), id, home, |known| {
             known.since.get_or_insert(uptime);
@@ -100,13 +109,18 @@ impl Whereabouts {
         let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
         cx.directory.set_app(cx.now, id, Some(app));
         if note.is_some() {
-            self.announcements.expect(cx, home, is_news);
+            self.announcements.refreshes.expect(cx, home);
         }
         if is_news || note.is_some() && is_first_visit {
             self.announcements.add(cx, id, home, attach.previous);
         }
         cx.changes.note_arrival(attach.key.mailbox(home));
         is_news
+    }
+
+    /// Asks a visitor's keeper for any later note than the one known here.
+    pub fn check_with_keeper<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId) {
+        self.announcements.check(cx, id, home);
     }
 
     /// Takes in a record of another log than this node's, if it is a resident's.
@@ -122,7 +136,7 @@ impl Whereabouts {
 
     fn learn_signed<D: Disk>(&mut self, cx: &mut Context<D>, note: Signed, from: Option<NodeId>) -> bool {
         let is_news = self.learn(cx, Sender::of(&note.key), note.home, note.into());
-        if is_news {
+        if is_news && cx.directory.coverage.covers(Sender::of(&note.key)) {
             self.gossip.spread(note, from);
         }
         is_news
@@ -132,7 +146,7 @@ impl Whereabouts {
     fn learn<D: Disk>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId, note: Note) -> bool {
         let known = cx.directory.get(id);
         let rank = |note: &Note| (note.stamp_ms, note.signed.is_some());
-        let held = known.filter(|known| known.signed().is_some() || cx.now - known.heard_of < WORD_LIFE);
+        let held = known.filter(|known| known.note_holds(cx.now));
         let held = held.and_then(|known| known.note.as_ref()).map(rank);
         if held >= Some(rank(&note)) {
             if held == Some(rank(&note)) {
@@ -158,12 +172,15 @@ impl Whereabouts {
         }
         cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = Some(note));
         // A restored app doesn't know where it last was, and no gossip reaches that shelter, which has its roster.
-        if is_taken_over
-            && last_at != home
-            && !cx.routes.reaches(last_at)
+        let is_covered = cx.directory.coverage.covers(id);
+        if last_at != home
+            && (if cx.routes.reaches(last_at) { !is_covered } else { is_taken_over })
             && cx.routes.keeper(cx.now, home) == Some(cx.me)
         {
             Self::correct(cx, home, last_at, [id]);
+        }
+        if home == cx.me && !is_covered {
+            self.register.note_change(id);
         }
         if cx.routes.graph().plan().heirs(home).contains(&cx.me) {
             cx.directory.keep_as_heir(cx.custody.store_mut(), id);

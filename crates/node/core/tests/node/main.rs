@@ -4,6 +4,7 @@
 mod calls;
 mod clock;
 mod custody;
+mod exodus;
 mod failing_disks;
 mod full_stores;
 mod full_targets;

@@ -291,6 +291,12 @@ impl Rig {
     }
 
     fn resident_with(&mut self, signing: SigningKey, home: usize) -> usize {
+        let app = self.absent_resident(signing, home);
+        self.attach(app, home);
+        app
+    }
+
+    pub fn absent_resident(&mut self, signing: SigningKey, home: usize) -> usize {
         let (manner, heard) = (Manner::Honest, Vec::new());
         self.apps.push(App {
             signing,
@@ -301,7 +307,6 @@ impl Rig {
             heard,
             sent: 0,
         });
-        self.attach(self.apps.len() - 1, home);
         self.apps.len() - 1
     }
 

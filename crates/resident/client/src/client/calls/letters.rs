@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{BundleId, Envelope, Instant, Kind, Mailbox};
+use harbor_region::NodeId;
 
 use super::{Arrived, Client, Stop};
 use crate::seal::Secret;
 use crate::state::{Letter, Table};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, MessageId, Purpose, Storage};
+
+const FRESH: Duration = Duration::from_secs(3600);
 
 fn proof_of(secret: &Secret, envelope: &Envelope) -> [u8; 16] {
     secret.tag(b"acknowledgement", &envelope.sealed)
@@ -49,14 +52,23 @@ impl<S: Storage> Client<S> {
 
     fn submit_letter(&mut self, now: Instant, row: u64, Letter { envelope, sent, is_saved, .. }: Letter) {
         self.calls.unsaved_letters.insert(envelope.id(), row);
+        let seen_at = self.caller_seen_at(now, envelope.to).ok().flatten();
         self.tell_node(ToNode::Submit(Submit {
             request: None,
             envelope,
             age: self.readings(now).counted - sent,
             again: is_saved,
-            seen_at: None,
+            seen_at,
             train: None,
         }));
+    }
+
+    /// The gateway of her latest word, if that is fresh. Her home may have yet to hear that she is there.
+    fn caller_seen_at(&self, now: Instant, caller: Mailbox) -> Result<Option<NodeId>, Error> {
+        let Some(latest) = self.words_from(caller)?.pop().filter(|it| now - it.sent < FRESH) else {
+            return Ok(None);
+        };
+        Ok(self.sealing_of(&latest)?.and_then(|sealed| self.open_call(&sealed).ok()?.text.gateway))
     }
 
     /// With their rows.

@@ -67,7 +67,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// The one that is under the secret with which it was shown.
-    fn sealing_of(&self, shown: &Shown) -> Result<Option<Bytes>, Error> {
+    pub(super) fn sealing_of(&self, shown: &Shown) -> Result<Option<Bytes>, Error> {
         let (name, print) = (name_of(shown.id), |secret: &Secret| -> [u8; 16] { secret.tag(b"print", &[]) });
         let word = self.kept(self.call_for(name, None)?)?.call.words.remove(&name).unwrap_or_default();
         let is_it =

@@ -1,0 +1,69 @@
+//! Emergencies for people whom their homes don't know where to find.
+
+use harbor_bundle::Class;
+use harbor_region::NodeId;
+use harbor_scenario::{Action, ResidentId, StartDisk};
+
+use crate::story::*;
+
+const CROWD: u32 = 1500;
+const SHELTER: u16 = 2;
+/// A crowd's news takes a quarter of an hour, and a refresh comes after half an hour.
+const LIMITS: [&str; 2] = ["unshown=0", "reach_emergency_p100_s=60"];
+
+/// Wi-Fi joins the first two nodes, and one channel all five. Ann lives at the second, and Cai at the last.
+fn town(bobs_home: u16) -> Story {
+    let mut story = Story::new([1, bobs_home], &[(0, 1, WIFI), (0, SHELTER, FIBER)], &[&[0, 1, 2, 3, 4]]);
+    story.sever(1);
+    story
+}
+
+/// Bob's neighbours come to the shelter from second 600 to 660.
+fn crowded_town() -> Story {
+    let mut story = town(0);
+    story.crowd = vec![0; CROWD as usize];
+    (0..CROWD).for_each(|n| story.go(600 + u64::from(n * 60 / CROWD), ResidentId(3 + n), SHELTER));
+    story
+}
+
+#[test]
+fn an_emergency_finds_anyone_in_a_crowd() {
+    let mut story = crowded_town();
+    for n in 0..4 {
+        story.send_as(Class::Emergency, 670 + u64::from(10 * n), [ANN, ResidentId(CROWD - n)], 60);
+    }
+    story.play(HOUR_S, &LIMITS);
+}
+
+#[test]
+fn so_does_one_that_waits_at_the_node_that_she_has_left() {
+    let mut story = crowded_town();
+    for n in 0..4 {
+        let resident = ResidentId(CROWD - n);
+        story.go(200, resident, 3);
+        story.at(260, Action::Move { resident, node: None });
+        story.send_as(Class::Emergency, 300 + u64::from(10 * n), [ANN, resident], 60);
+    }
+    story.play(HOUR_S, &LIMITS);
+}
+
+#[test]
+fn a_phone_that_is_on_for_a_minute_gets_its_emergency_wherever_it_is() {
+    let mut story = town(0);
+    for (at_s, node) in (200..).step_by(900).zip([2, 3, 4, 0, 3, 1]) {
+        story.at(at_s, Action::Move { resident: BOB, node: None });
+        story.send_as(Class::Emergency, at_s + 780, [ANN, BOB], 60);
+        story.go(at_s + 840, BOB, node);
+    }
+    story.play(2 * HOUR_S, &LIMITS);
+}
+
+#[test]
+fn a_wiped_home_learns_from_its_heir_where_its_people_are() {
+    let mut story = town(0);
+    story.go(200, BOB, SHELTER);
+    story.at(400, Action::Kill(vec![NodeId(0)]));
+    story.at(410, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
+    story.send_as(Class::Emergency, 440, [ANN, BOB], 60);
+    story.play(HOUR_S, &LIMITS);
+}

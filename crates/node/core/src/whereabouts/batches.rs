@@ -1,0 +1,171 @@
+//! Notes as they travel in bundles: a node's word, with no signatures, that some residents of one home are at one place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox};
+use harbor_region::NodeId;
+use harbor_store::{Disk, Key};
+
+use super::directory::Resident;
+use super::{Directory, Note, WORD_LIFE, Whereabouts, crowds, gossip};
+use crate::context::Context;
+use crate::custody::{Course, Sender, Stage};
+use crate::mirror::ties::VOUCH_V1;
+
+/// The first byte of an envelope: one signed note, which is only read, or a batch.
+const SIGNED_V1: u8 = 1;
+const BATCH_V2: u8 = 2;
+/// This one is about a call, and only for the node that is its home.
+pub const DESK_NOTE_V1: u8 = 4;
+/// A batch from a place that is [crowded](super::crowds).
+pub const CROWDED_V2: u8 = 16;
+
+/// The residents whom a batch holds even if each has a stamp of 10 bytes, after 5 bytes of its own.
+const SURE_TO_FIT: usize = (Kind::SEALING_BYTES - 5) / 18;
+
+/// The shelter, and each resident with their stamp, less the one before. About 11 bytes a resident.
+type Batch = (NodeId, Vec<([u8; 8], u64)>);
+
+pub fn is_batch(sealed: &[u8]) -> bool {
+    matches!(sealed.first(), Some(&(BATCH_V2 | CROWDED_V2)))
+}
+
+/// False if there is no room for it.
+pub(super) fn post<D: Disk>(cx: &mut Context<D>, batch: Bundle) -> bool {
+    cx.custody.take_in(cx.now, batch, || true).inspect(|_| cx.tally.count("note_batches")).is_some()
+}
+
+/// Sends a copy of a batch that its node only reads.
+pub(super) fn pass_on<D: Disk>(cx: &mut Context<D>, batch: &Envelope, node: NodeId) {
+    post(cx, bundle(Mailbox { hint: 1, ..batch.to }, node, batch.sealed.to_vec()));
+}
+
+pub(super) fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
+    let envelope =
+        Envelope { to, kind: Kind::Note, lifetime: Lifetime::at_least(WORD_LIFE), sealed: sealed.into() };
+    Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO }
+}
+
+pub(super) fn is_staying<D>(cx: &Context<D>, resident: &Resident) -> bool {
+    resident.place(cx.me) == cx.me && (resident.app.is_some() || cx.now - resident.heard_of < WORD_LIFE)
+}
+
+/// The batch of those who are at this place. `None` if none is.
+pub(super) fn encode(place: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8>> {
+    let note_of = |id| directory.get(id)?.note.as_ref().filter(|note| note.at == place);
+    let mut notes: Vec<_> = ids.iter().filter_map(|&id| Some((id.0, note_of(id)?.stamp_ms))).collect();
+    notes.sort_by_key(|&(_, stamp_ms)| stamp_ms);
+    let mut before = 0;
+    notes.iter_mut().for_each(|(_, stamp_ms)| *stamp_ms -= std::mem::replace(&mut before, *stamp_ms));
+    let batch: Batch = (place, Some(notes).filter(|notes| !notes.is_empty())?);
+    postcard::to_extend(&batch, vec![BATCH_V2]).ok()
+}
+
+impl Whereabouts {
+    /// Word of this node's visitors for each of their homes that no IP path reaches. No such bundle may be in the
+    /// store, as only a home's keeper is told, and that may be this very node.
+    pub fn notes_by_hand<D>(cx: &Context<D>) -> Vec<Bundle> {
+        let mut visitors = BTreeMap::<_, Vec<_>>::new();
+        for (&id, resident) in cx.directory.after(None) {
+            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) {
+                visitors.entry(resident.home).or_default().push(id);
+            }
+        }
+        let batches =
+            visitors.iter().flat_map(|(&home, ids)| ids.chunks(SURE_TO_FIT).map(move |ids| (home, ids)));
+        let seal =
+            |(home, ids)| Some(bundle(Mailbox { home, hint: 0 }, home, encode(cx.me, cx.directory, ids)?));
+        batches.filter_map(seal).collect()
+    }
+
+    /// Tells a shelter of its visitors who have since gone elsewhere. If that is lost, it will ask again.
+    pub(super) fn correct<D: Disk>(
+        cx: &mut Context<D>,
+        home: NodeId,
+        shelter: NodeId,
+        ids: impl IntoIterator<Item = Sender>,
+    ) {
+        let mut gone = BTreeMap::<_, Vec<_>>::new();
+        for id in ids {
+            if let Some(note) = cx.directory.get(id).and_then(|known| known.note.as_ref()) {
+                gone.entry(note.at).or_default().push(id);
+            }
+        }
+        gone.retain(|&place, _| place != shelter && shelter != cx.me);
+        for (place, ids) in gone {
+            for ids in ids.chunks(SURE_TO_FIT) {
+                if let Some(sealed) = encode(place, cx.directory, ids) {
+                    post(cx, bundle(Mailbox { home, hint: 1 }, shelter, sealed));
+                }
+            }
+        }
+    }
+
+    /// Reads notes that have reached the node that they were bound for. True if they are then kept for their
+    /// home: it may have been out so briefly that the shelter never knew.
+    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
+        match envelope.sealed.split_first() {
+            Some((&(BATCH_V2 | CROWDED_V2), _)) => {
+                if let Some((shelter, notes)) = self
+                    .open_batch(cx, envelope.to.home, &envelope.sealed, false)
+                    .filter(|_| envelope.to.hint == 0)
+                {
+                    Self::correct(cx, envelope.to.home, shelter, notes.iter().map(|&(id, _)| Sender(id)));
+                }
+            }
+            Some((&SIGNED_V1, note)) if let Ok(note) = postcard::from_bytes(note) => {
+                _ = self.learn_signed(cx, note, None)
+            }
+            Some((&DESK_NOTE_V1, _)) => {
+                cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
+            }
+            Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
+            _ => cx.tally.drop("malformed_note"),
+        }
+        envelope.to.hint == 0 && envelope.to.home != cx.me
+    }
+
+    /// Reads notes that are bound for another node. True if they are a batch for a keeper.
+    pub(super) fn overhear<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
+        self.open_batch(cx, envelope.to.home, &envelope.sealed, false).is_some() && envelope.to.hint == 0
+    }
+
+    /// Reads notes in the store that have reached their node, which are discarded unless they are kept.
+    pub fn open_held_note<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
+        let Some(bundle) = cx.custody.bundle(cx.now, key) else { return false };
+        let is_kept = self.open_note(cx, &bundle.envelope);
+        if !is_kept {
+            cx.custody.discard(key);
+        }
+        is_kept
+    }
+
+    pub(super) fn open_batch<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        home: NodeId,
+        sealed: &[u8],
+        is_gossip: bool,
+    ) -> Option<Batch> {
+        let (&form, batch) = sealed.split_first().filter(|_| is_batch(sealed))?;
+        let Ok((at, notes)) = postcard::from_bytes::<Batch>(batch) else {
+            cx.tally.drop("malformed_note");
+            return None;
+        };
+        let (mut stamp_ms, mut has_news) = (0_u64, false);
+        for &(id, step_ms) in &notes {
+            stamp_ms = stamp_ms.saturating_add(step_ms);
+            has_news |= (!is_gossip || gossip::is_wanted(cx, Sender(id)))
+                && self.learn(cx, Sender(id), home, Note { at, stamp_ms, signed: None })
+                && cx.directory.coverage.covers(Sender(id));
+        }
+        if form == CROWDED_V2 {
+            crowds::note(cx, home, at, notes.iter().map(|&(id, _)| Sender(id)));
+        }
+        if has_news {
+            self.spread_batch(cx, home, sealed);
+        }
+        Some((at, notes))
+    }
+}

@@ -1,0 +1,132 @@
+//! When a shelter tells a keeper of its visitors again.
+//!
+//! A keeper answers a batch only to correct it. So it is told again when another node becomes that keeper, and now and
+//! then in case it has lost its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_carrier::Due;
+use harbor_region::NodeId;
+
+use super::announcing::DOUBT;
+use super::batches::is_staying;
+use crate::context::Context;
+use crate::custody::Sender;
+
+/// How often the keepers are looked at.
+const WATCH_EVERY: Duration = Duration::from_secs(30);
+
+/// The wait between refreshes grows from the first to the longest.
+const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
+
+#[derive(Default)]
+pub struct Refreshes {
+    /// The homes that have visitors here.
+    homes: BTreeMap<NodeId, Refresh>,
+    next_watch: Instant,
+}
+
+struct Refresh {
+    keeper: Option<NodeId>,
+    /// The home itself has heard of those who came before this, if another node has been the keeper since.
+    told_until: Instant,
+    /// When IP was last seen to reach the home.
+    reached_at: Instant,
+    sent_at: Option<Instant>,
+    due: Instant,
+    wait: Duration,
+    /// When a node on the way there was last found down, of those that are back.
+    outage: Option<Due>,
+}
+
+impl Refresh {
+    /// The new keeper has heard of the visitors who came before this. So a link's flap has no crowd told of again.
+    fn known_until<D>(&mut self, cx: &Context<D>, home: NodeId, last_keeper: Option<NodeId>) -> Instant {
+        if last_keeper == Some(home) {
+            // Radios may take long to find that it has gone.
+            let doubt = (cx.now - self.reached_at + DOUBT).min(REFRESHES[1]);
+            self.told_until = Instant::ZERO + (cx.now - Instant::ZERO).saturating_sub(doubt);
+        }
+        let has_register =
+            |heir| cx.routes.reaches(heir) && cx.routes.graph().plan().heirs(home).contains(&heir);
+        match self.keeper {
+            Some(keeper) if keeper == home => self.told_until,
+            Some(heir) if has_register(heir) => self.told_until.min(self.reached_at),
+            _ => Instant::ZERO,
+        }
+    }
+}
+
+impl Refreshes {
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.homes.is_empty()).then_some(self.next_watch)
+    }
+
+    /// A visitor from this home has attached.
+    pub(super) fn expect<D>(&mut self, cx: &mut Context<D>, home: NodeId) {
+        if home != cx.me {
+            let (keeper, wait) = (cx.routes.keeper(cx.now, home), REFRESHES[0]);
+            let first = || Refresh {
+                keeper,
+                told_until: Instant::ZERO,
+                reached_at: Instant::ZERO,
+                sent_at: None,
+                due: cx.now + wait,
+                wait,
+                outage: outage(cx, keeper),
+            };
+            let refresh = self.homes.entry(home).or_insert_with(first);
+            (refresh.due, refresh.wait) = (refresh.due.min(cx.now + wait), wait);
+        }
+    }
+
+    /// The visitors to tell of now, each with their home, and whether that is news to its keeper. A mere refresh waits
+    /// until the shelter `is_idle`.
+    pub fn poll<D>(&mut self, cx: &mut Context<D>, is_idle: bool) -> Vec<(NodeId, Sender, bool)> {
+        if self.deadline().is_none_or(|at| cx.now < at) {
+            return Vec::new();
+        }
+        self.next_watch = cx.now + WATCH_EVERY;
+        let mut due = BTreeMap::new();
+        for (&home, refresh) in &mut self.homes {
+            let keeper = cx.routes.keeper(cx.now, home);
+            let outage = outage(cx, keeper).max(refresh.outage);
+            if std::mem::replace(&mut refresh.outage, outage) != outage {
+                // A node that comes and goes must not have a crowd told of each time.
+                refresh.due = refresh.due.min(refresh.sent_at.map_or(cx.now, |at| at + REFRESHES[0]));
+            }
+            let before = std::mem::replace(&mut refresh.keeper, keeper);
+            let (is_due, mut news_from) = (refresh.due <= cx.now && is_idle, None);
+            if is_due {
+                refresh.wait = (refresh.wait * 4).min(REFRESHES[1]);
+                (refresh.due, refresh.sent_at) = (cx.now + refresh.wait, Some(cx.now));
+            }
+            if before != keeper {
+                news_from = Some(refresh.known_until(cx, home, before));
+                (refresh.due, refresh.wait) = (refresh.due.min(cx.now + REFRESHES[0]), REFRESHES[0]);
+            }
+            refresh.reached_at = if cx.routes.reaches(home) { cx.now } else { refresh.reached_at };
+            due.extend((is_due || news_from.is_some()).then_some((home, (news_from, is_due))));
+        }
+        let (mut visitors, mut homes_left) = (Vec::new(), BTreeSet::new());
+        let residents = cx.directory.after(None).take_while(|_| !due.is_empty());
+        for (&id, resident) in residents.filter(|(_, it)| is_staying(cx, it)) {
+            let Some(&(news_from, is_due)) = due.get(&resident.home) else { continue };
+            let is_news = news_from.is_some_and(|from| resident.heard_of >= from);
+            visitors.extend((is_news || is_due).then_some((resident.home, id, is_news)));
+            homes_left.insert(resident.home);
+        }
+        self.homes.retain(|home, _| !due.contains_key(home) || homes_left.contains(home));
+        visitors
+    }
+}
+
+/// A keeper that has been down may have lost its disk. One with no link has no heir to give it back what it knew.
+fn outage<D>(cx: &mut Context<D>, keeper: Option<NodeId>) -> Option<Due> {
+    let plan = cx.routes.graph().plan();
+    let is_alone = |&node: &NodeId| plan.islands()[plan.island_of(node).index()].len() == 1;
+    let keeper = keeper.filter(|node| is_alone(node) && !cx.routes.reaches(*node))?;
+    cx.routes.last_loss(cx.now, keeper).filter(|loss| !loss.lasts).map(|loss| loss.at)
+}
