@@ -180,7 +180,9 @@ impl Replica {
         let owed = self.debts.values().filter(|debt| debt.kind != Owed::Rest).map(|debt| debt.part.clone());
         let owed = Vec::from_iter(owed.chain((!unheard.is_empty()).then_some(unheard)));
         for &peer in untold.difference(&known) {
-            owed.iter().for_each(|part| self.owe(peer, Owed::Change, &part.beyond(&row.part)));
+            // What the row has, its sender tells them.
+            let rests = owed.iter().map(|part| part.beyond(&row.part)).filter(|rest| !rest.is_empty());
+            rests.for_each(|rest| self.owe(peer, Owed::Change, &rest));
         }
         self.informants.extend((!news.is_empty()).then_some(from));
         if let Extent::Change(_) = row.extent {
