@@ -271,6 +271,7 @@ impl<D: Disk> Node<D> {
         }
         let deadlines = [
             self.router.deadline(),
+            self.transit.deadline(),
             self.sweep.deadline(&self.custody, &self.router, &self.changes),
             self.whereabouts.deadline(),
             self.ties.deadline(self.router.epoch()),

@@ -11,6 +11,7 @@ mod first_evacuee;
 mod forgery;
 mod full_modem;
 mod harsh;
+mod holders;
 mod mirrors;
 mod plaintext;
 mod probes;

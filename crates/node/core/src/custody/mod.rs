@@ -296,16 +296,27 @@ impl<D: Disk> Custody<D> {
         self.record_now(now, key).map(|record| record.bundle)
     }
 
-    /// The same in a record, as if it were written now.
+    /// The same, but a failed read changes nothing.
+    pub fn peek(&mut self, now: Instant, key: Key) -> Option<Bundle> {
+        let (entry, mut record) = (self.index.get(key)?, self.read(key).ok()?);
+        self.bring_up_to_date(now, &mut record, &entry);
+        Some(record.bundle)
+    }
+
+    fn bring_up_to_date(&self, now: Instant, record: &mut Record, entry: &Entry) {
+        let (bundle, uptime) = (&mut record.bundle, self.clock.uptime(now));
+        bundle.age += uptime.saturating_sub(std::mem::replace(&mut record.written, uptime));
+        bundle.route = entry.course.onto(bundle.route.clone());
+        bundle.route.standing = entry.standing();
+        (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
+    }
+
+    /// As `bundle`, in a record, as if it were written now.
     pub fn record_now(&mut self, now: Instant, key: Key) -> Option<Record> {
         let entry = self.index.get(key)?;
         match self.read(key) {
             Ok(mut record) => {
-                let (bundle, uptime) = (&mut record.bundle, self.clock.uptime(now));
-                bundle.age += uptime.saturating_sub(std::mem::replace(&mut record.written, uptime));
-                bundle.route = entry.course.onto(bundle.route.clone());
-                bundle.route.standing = entry.standing();
-                (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
+                self.bring_up_to_date(now, &mut record, &entry);
                 if self.unreadable.forget(key) && !self.store.is_flagged(key) {
                     self.set_exposed(key, self.is_origin_of(entry.fingerprint));
                 }

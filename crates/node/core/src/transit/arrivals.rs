@@ -7,6 +7,7 @@ use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 use harbor_routing::{CarrierId, Hop, Journey};
 use harbor_store::Disk;
 
+use super::manifests::is_shadowed;
 use super::refusals::SHORTEST_REST;
 use super::standoffs::can_stand_off;
 use super::{Handed, Transit};
@@ -20,7 +21,7 @@ const RELAYED_REST: Duration = Duration::from_secs(600);
 
 impl Transit {
     pub(super) fn end_handover<D: Disk>(&mut self, cx: &mut Context<D>, ticket: Ticket, event: &Event) {
-        let hop = self.in_flight.remove(&ticket).map(|(hop, _)| hop);
+        let (hop, due) = self.in_flight.remove(&ticket).map(|(hop, _, due)| (hop, due)).unzip();
         let Some((key, entry)) = cx.custody.redeem(ticket) else { return };
         match event {
             Event::Refused(_) => {
@@ -36,18 +37,26 @@ impl Transit {
                 hop.inspect(|&hop| self.passed.note(cx, key, &entry, hop));
                 return cx.custody.rest(cx.now, key, SHORTEST_REST);
             }
-            Event::Returned(_) => {}
+            // It was ahead of the rest of that second, and its new ticket would put it behind them.
+            Event::Returned(_) => self
+                .places
+                .extend(due.map(|due| (key, (entry.fingerprint, due.minus(Duration::from_secs(1)))))),
             _ => {
                 cx.changes.mailboxes.extend(self.refusals.end(&entry).then_some(entry.to));
                 if matches!(event, Event::Relayed(_)) && entry.role != Role::OwnMessage {
                     return cx.custody.rest(cx.now, key, RELAYED_REST);
                 }
                 cx.tally.count("forwarded");
+                let graph = cx.routes.graph();
+                if let Some(hop) = hop.filter(|hop| {
+                    graph.is_metered(hop.from) && is_shadowed(graph, graph.contact(*hop).peer, &entry)
+                }) {
+                    self.shadows.keep(cx, hop, key, &entry);
+                }
                 return cx.custody.let_go(cx.now, key, &entry);
             }
         }
         cx.tally.count("returned");
-        self.returned.insert(key);
         cx.custody.requeue(key);
     }
 
@@ -109,6 +118,17 @@ impl Transit {
             };
             peer.inspect(|&peer| self.standoffs.note_taken(now, peer, sealed_bytes));
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
+            if let Some(hop) = came_by.filter(|hop| cx.routes.graph().is_metered(hop.from))
+                && let Some(entry) =
+                    cx.custody.index.get(key).filter(|it| is_shadowed(cx.routes.graph(), cx.me, it))
+            {
+                self.manifests.note_arrival(
+                    now,
+                    (hop.from, cx.routes.graph().contact(hop).peer),
+                    key,
+                    entry.fingerprint,
+                );
+            }
             self.handed.extend(came_by.map(|hop| (key, Handed { port: hop.from, budget, pause: None })));
         }
         cx.custody.acknowledge(Ack::ToNode(carrier, arrival));

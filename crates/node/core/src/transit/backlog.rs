@@ -7,12 +7,38 @@ use harbor_routing::CarrierId;
 use harbor_store::Disk;
 
 use super::InFlight;
+use super::manifests::Manifests;
 use crate::context::Context;
 
 pub struct CarrierBacklog<'a, 'b, D> {
-    pub carrier: CarrierId,
-    pub cx: &'a mut Context<'b, D>,
-    pub in_flight: &'a mut InFlight,
+    carrier: CarrierId,
+    cx: &'a mut Context<'b, D>,
+    in_flight: &'a mut InFlight,
+    manifests: &'a mut Manifests,
+    /// Those of overdue manifests and the router's, or none if there are none of the first.
+    announcements: Vec<(SegmentId, Urgency)>,
+}
+
+impl<'a, 'b, D> CarrierBacklog<'a, 'b, D> {
+    pub fn new(
+        carrier: CarrierId,
+        cx: &'a mut Context<'b, D>,
+        in_flight: &'a mut InFlight,
+        manifests: &'a mut Manifests,
+    ) -> Self {
+        let mut backlog = Self { carrier, cx, in_flight, manifests, announcements: Vec::new() };
+        backlog.gather_announcements();
+        backlog
+    }
+
+    fn gather_announcements(&mut self) {
+        let owners = self.manifests.overdue().map(|port| self.cx.routes.graph().owner(port));
+        let own = owners.filter(|&(carrier, _)| carrier == self.carrier);
+        self.announcements = own.map(|(_, segment)| (segment, Urgency::Routine)).collect();
+        if !self.announcements.is_empty() {
+            self.announcements.extend(self.cx.routes.announcements(self.carrier));
+        }
+    }
 }
 
 impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
@@ -21,7 +47,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
     }
 
     fn revision(&self) -> u64 {
-        self.cx.routes.revision(self.carrier)
+        self.cx.routes.revision(self.carrier) + self.manifests.revision
     }
 
     fn take(&mut self, _: Instant, contact: Contact, lane: Lane, most_sealed_bytes: u32) -> Option<Parcel> {
@@ -32,7 +58,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
                 break (hop, waiting, held);
             }
         };
-        self.in_flight.insert(waiting.ticket, (hop, waiting.budget));
+        self.in_flight.insert(waiting.ticket, (hop, waiting.budget, waiting.due));
         let overland = routes.is_overland(hop.from, lane, entry.marks.is_overland());
         let marks =
             entry.marks.with_overland(overland).with_left_by_link(!routes.graph().is_metered(hop.from));
@@ -47,7 +73,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
 
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
         let bundle = self.cx.custody.redeem(ticket).and_then(|(key, _)| self.cx.custody.bundle(now, key));
-        let Some((mut bundle, &(_, budget))) = bundle.zip(self.in_flight.get(&ticket)) else {
+        let Some((mut bundle, &(_, budget, _))) = bundle.zip(self.in_flight.get(&ticket)) else {
             self.in_flight.remove(&ticket);
             return None;
         };
@@ -60,11 +86,21 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
     }
 
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
-        self.cx.routes.announcements(self.carrier)
+        if self.announcements.is_empty() {
+            self.cx.routes.announcements(self.carrier)
+        } else {
+            &self.announcements
+        }
     }
 
     fn news(&mut self, now: Instant, segment: SegmentId, most_bytes: usize) -> Option<Bytes> {
         let port = self.cx.routes.graph().port_on(self.cx.me, self.carrier, segment)?;
-        self.cx.routes.news(now, port, most_bytes)
+        let news = self
+            .cx
+            .routes
+            .news(now, port, most_bytes)
+            .or_else(|| self.manifests.compose(now, port, most_bytes));
+        self.gather_announcements();
+        news
     }
 }

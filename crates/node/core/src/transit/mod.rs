@@ -4,13 +4,18 @@
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
 //! `passed` what a neighbour has only in memory, `crowding` the files that this node has little room for, and
 //! `standoffs` parts two nodes that wait on each other. `stuck` tells the operator of an emergency that can't leave.
+//! After a hop by radio a text stays among the `shadows`, until the next node's `manifests` show that it has gone on.
+//! One that has nobody behind it is sent in a `hurry`.
 
 mod arrivals;
 mod backlog;
 mod crowding;
 mod forwarding;
+mod hurry;
+mod manifests;
 mod passed;
 mod refusals;
+mod shadows;
 mod standoffs;
 mod stuck;
 
@@ -19,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Budget, Instant};
-use harbor_carrier::{Carrier, ContactState, Event, Ticket};
+use harbor_carrier::{Carrier, ContactState, Due, Event, Ticket};
 use harbor_routing::{CONTROL_TOPIC, CarrierId, DATAGRAM_TOPIC, Hop, Journey};
 use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -31,8 +36,11 @@ use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use crowding::Crowding;
 use forwarding::Handed;
+use hurry::Hurry;
+use manifests::{Manifest, Manifests};
 use passed::Passed;
 use refusals::Refusals;
+use shadows::Shadows;
 use standoffs::Standoffs;
 pub use stuck::Stuck;
 
@@ -44,16 +52,16 @@ const HEDGING_AGE: Duration = Duration::from_secs(60);
 const SLOW_CROSSING: Duration = Duration::from_secs(30);
 const QUICKER_BY: u32 = 8;
 
-/// The bundles that carriers have, each with its hop and what that leaves of its budget.
-type InFlight = FxHashMap<Ticket, (Hop, Budget)>;
+/// The bundles that carriers have, each with its hop, what that leaves of its budget, and its place in the queue.
+type InFlight = FxHashMap<Ticket, (Hop, Budget, Due)>;
 
 #[derive(Default)]
 pub struct Transit {
     /// The budgets of bundles that neighbours have handed over, until those are routed. One that is routed again, for
     /// something that has happened here since, starts with a full one.
     handed: FxHashMap<Key, Handed>,
-    /// Those that a carrier has given back, until they are queued again.
-    returned: FxHashSet<Key>,
+    /// The places of those that a carrier has given back, until they are queued again.
+    places: FxHashMap<Key, (Fingerprint, Due)>,
     in_flight: InFlight,
     /// The router's epoch when those were last reviewed.
     reviewed_epoch: u64,
@@ -64,6 +72,9 @@ pub struct Transit {
     passed: Passed,
     crowding: Crowding,
     standoffs: Standoffs,
+    shadows: Shadows,
+    manifests: Manifests,
+    hurry: Hurry,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -84,11 +95,13 @@ impl Transit {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
         }
-        while let Some(hop) = cx.routes.poll_probe() {
+        self.manifests.review(cx);
+        self.hurry.review(cx, &self.manifests);
+        for hop in self.shadows.review(cx).into_iter().chain(std::iter::from_fn(|| cx.routes.poll_probe())) {
             carriers[graph.owner(hop.from).0.index()].probe(now, graph.contact(hop));
         }
         for (id, carrier) in (0..).map(CarrierId).zip(carriers) {
-            carrier.drive(now, &mut CarrierBacklog { carrier: id, cx, in_flight: &mut self.in_flight });
+            carrier.drive(now, &mut CarrierBacklog::new(id, cx, &mut self.in_flight, &mut self.manifests));
         }
     }
 
@@ -114,13 +127,20 @@ impl Transit {
         heard
     }
 
+    pub fn deadline(&self) -> Option<Instant> {
+        [self.shadows.deadline(), self.manifests.deadline(), self.hurry.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
         self.passed.shrink(now);
         self.standoffs.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
-        self.returned.shrink_to(2 * self.returned.len());
+        self.places.shrink_to(2 * self.places.len());
         self.in_flight.shrink_to(2 * self.in_flight.len());
     }
 
@@ -136,7 +156,7 @@ impl Transit {
         let hop_of = |contact| cx.routes.graph().hop(cx.me, id, contact);
         match event {
             Event::Arrived { arrival, from, bundle } => {
-                let came_by = hop_of(from);
+                let came_by = hop_of(from).inspect(|&hop| self.shadows.note_heard(cx.now, hop));
                 if let Some(verdict) = self.receive(cx, apps, whereabouts, (id, arrival), came_by, bundle) {
                     carrier.settle(cx.now, arrival, verdict);
                 }
@@ -148,6 +168,7 @@ impl Transit {
             | Event::Refused(ticket) => self.end_handover(cx, ticket, &event),
             Event::Changed(contact, state) => {
                 let Some(hop) = hop_of(contact) else { return };
+                self.shadows.note_contact(hop, state);
                 if state == ContactState::Down {
                     cx.tally.count("contacts_lost");
                     self.passed.forget(hop);
@@ -165,10 +186,14 @@ impl Transit {
             Event::Hearsay { .. } => {}
             Event::News { from, bytes } => {
                 let (hop, graph) = (hop_of(from), cx.routes.graph());
+                hop.inspect(|&hop| self.shadows.note_heard(cx.now, hop));
                 let by_link = hop.filter(|hop| !graph.is_metered(hop.from)).and(bytes.split_first());
                 match (by_link, hop) {
                     (Some((&CONTROL_TOPIC, body)), _) => whereabouts.hear_gossip(cx, from.peer, body),
                     (Some((&DATAGRAM_TOPIC, _)), _) => self.datagrams.push_back(bytes.slice(1..)),
+                    (_, Some(hop)) if let Some(it) = Manifest::decode(&bytes) => {
+                        self.shadows.hear(cx.now, hop, &it)
+                    }
                     (_, Some(hop)) if cx.routes.handle_news(cx.now, hop, &bytes).is_ok() => {}
                     _ => cx.tally.drop("malformed_control"),
                 }
@@ -180,7 +205,7 @@ impl Transit {
     /// off a slow link for a quick one. What the carrier was given is on its way, and may yet arrive.
     fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.hastened.retain(|&file| cx.custody.index.with_fingerprint(file).next().is_some());
-        self.in_flight.retain(|&ticket, &mut (hop, _)| {
+        self.in_flight.retain(|&ticket, &mut (hop, ..)| {
             let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
             let journey @ Journey { target, lane, .. } = journey(cx, key, &entry);
             let is_metered = cx.routes.graph().is_metered(hop.from);

@@ -41,6 +41,8 @@ pub struct Changes {
     pub receipted: Vec<Entry>,
     /// Nodes that had the first copies of messages whose senders have moved here.
     pub first_origins: Vec<NodeId>,
+    /// The same with each such message, for the shadows.
+    pub brought: Vec<(NodeId, Key)>,
     /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
     /// What other gateways say of calls, each with the node that it was for.
