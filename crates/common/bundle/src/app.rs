@@ -2,6 +2,7 @@
 //!
 //! A connection may carry many apps. Each has a slot number that the connecting side chooses.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +83,33 @@ pub enum ToNode {
     Untaken(Vec<Untaken>),
     /// The file of this request will not be submitted after all.
     Forgo(u64),
+    /// It follows the submissions that it names, and replaces any earlier one for that mailbox.
+    Foresee(Foresight),
+}
+
+/// The receipts that an app's messages to one contact are likely to get. If one comes while the app is closed, it stands
+/// for a `Release` of those that it covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Foresight {
+    pub to: Mailbox,
+    pub messages: Vec<BundleId>,
+    /// Each with its places among the messages.
+    pub receipts: Vec<(ReceiptPrint, Range<u8>)>,
+}
+
+impl Foresight {
+    pub const MOST_MESSAGES: usize = 64;
+    pub const MOST_RECEIPTS: usize = 256;
+}
+
+/// The start of a receipt's id. It shows nothing of the receipt, so a node can know that, and can't make it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReceiptPrint(pub [u8; 12]);
+
+impl ReceiptPrint {
+    pub fn of(id: BundleId) -> Self {
+        Self(std::array::from_fn(|place| id.0[place]))
+    }
 }
 
 /// A node watches this many for a caller.

@@ -4,6 +4,7 @@ mod alerts;
 mod astray;
 mod bulk_for_air;
 mod calls;
+mod closed_apps;
 mod crowds;
 mod detours;
 mod fairness;

@@ -3,7 +3,7 @@
 //! An app proves its key (`sessions`), asks leave to send (`requests`, `admission`), and hands its message over
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`, and get their place from `order`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps, also as `previews` of what has no room.
-//! `calls` finds a desk for a call, and another if that fails.
+//! A receipt that was `foreseen` releases its messages. `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller, and `desks` sees to the call from then on.
 
 mod admission;
@@ -13,6 +13,7 @@ mod calls;
 mod delivery;
 mod deposits;
 mod desks;
+mod foreseen;
 mod mailbox;
 mod order;
 mod postponed;
@@ -44,6 +45,7 @@ use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::{DepositId, Deposits};
 pub use desks::{Desks, Edition};
+use foreseen::Foreseen;
 use order::Order;
 use postponed::Postponed;
 use previews::Previews;
@@ -75,6 +77,7 @@ pub struct Apps {
     previews: Previews,
     searches: Searches,
     aside: Aside,
+    foreseen: Foreseen,
     calls: Calls,
     pub answers: Answers,
     pub deposits: Deposits,
@@ -98,6 +101,7 @@ impl Apps {
             previews: Previews::default(),
             searches: Searches::default(),
             aside: Aside::default(),
+            foreseen: Foreseen::default(),
             calls: Calls::default(),
             answers: Answers::default(),
             deposits,
@@ -140,6 +144,7 @@ impl Apps {
                 }
             }
             (ToNode::Release(id), Some(sender)) => self.release(cx, app, sender, id),
+            (ToNode::Foresee(foresight), Some(sender)) => self.foreseen.add(cx, sender, foresight),
             (ToNode::Taken(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Taken),
             (ToNode::Stale(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Stale),
             (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, Answer::NotMine),
@@ -189,6 +194,7 @@ impl Apps {
         self.mail_deposits(cx);
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
+        self.foreseen.review(cx);
         self.deliver(cx);
         self.review_calls(cx);
         self.review_desks(cx);

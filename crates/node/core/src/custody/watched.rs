@@ -1,4 +1,4 @@
-//! The calls and answers that have come, or come again, since `apps` last looked. An entry doesn't say what it holds.
+//! The calls, answers and receipts that have come, or come again, since `apps` last looked. An entry doesn't say what it holds.
 
 use harbor_bundle::{Call, Kind};
 use harbor_store::Key;
@@ -13,12 +13,14 @@ pub struct Watched {
     pub answers: Vec<Key>,
     /// Desks' marks and replies.
     pub words: Vec<Key>,
+    pub receipts: Vec<Key>,
 }
 
 impl Watched {
     pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
         self.calls.extend(Call::as_sealed(kind, sealed).map(|sealed| (key, harbor_sync::print(sealed))));
         self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
+        self.receipts.extend(matches!(kind, Kind::Receipt | Kind::UrgentReceipt).then_some(key));
         let is_short_note = kind == Kind::Note && sealed.first() != Some(&DESK_NOTE_V1);
         self.answers.extend((is_short_note || Call::is_answer(kind, sealed)).then_some(key));
     }

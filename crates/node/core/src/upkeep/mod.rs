@@ -1,6 +1,7 @@
 //! What happens to bundles while they wait. The `sweep` expires them and wakes those that may have a
-//! way now, and `repair` sends another copy of a message whose receipt is overdue.
+//! way now, and `repair` sends another copy of a message whose receipt is overdue, by the `evidence`.
 
+mod evidence;
 mod repair;
 mod sweep;
 

@@ -1,19 +1,17 @@
 //! End-to-end repair: the sender's node keeps each message, and sends it again until a receipt comes.
 //!
 //! Over IP a needless copy costs little, so plain timers do. Elsewhere a timer can't tell a loss from a queue, and
-//! would resend most when the air is fullest. There a copy needs evidence: a node on its way has been down since it
+//! would resend most when the air is fullest. There a copy needs `evidence`: a node on its way has been down since it
 //! left, or no backlog anywhere can explain its wait any more. On any path, repair has only a fixed share of the scarcest hop.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Kind, Lane, Standing};
-use harbor_carrier::Due;
 use harbor_region::NodeId;
-use harbor_routing::{Journey, Loss};
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
-use rustc_hash::FxHashMap;
 
+use super::evidence::{Evidence, Suspicion};
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Pages, Place, Second, Stage};
@@ -58,15 +56,6 @@ struct Rest {
     until: Second,
 }
 
-/// What is known against a copy that left by air.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Suspicion {
-    None,
-    /// A node on its way has been down, and is back.
-    WasDown,
-    LikelyLost,
-}
-
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
@@ -74,12 +63,7 @@ pub struct Repair {
     debts: [[(Duration, Instant); 4]; 2],
     /// When a receipt last came that had been long on its way. Others may be behind it.
     slow_receipt_at: Second,
-    /// For this round of the sweep, by target: when a node on the way was last found down.
-    losses: FxHashMap<NodeId, Option<Loss>>,
-    /// The nodes that senders have left with messages unsettled, and whether one has no route. Which message was at
-    /// which is not kept, so all are then suspect.
-    first_origins: BTreeSet<NodeId>,
-    has_lost_origin: bool,
+    evidence: Evidence,
     rests: Pages<Rest>,
 }
 
@@ -89,18 +73,16 @@ impl Repair {
             reach: Vec::new(),
             debts: [[(Duration::ZERO, now); 4]; 2],
             slow_receipt_at: Second::default(),
-            losses: FxHashMap::default(),
-            first_origins: BTreeSet::new(),
-            has_lost_origin: false,
+            evidence: Evidence::default(),
             rests: Pages::new(),
         }
     }
 
     pub fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>) {
-        let nodes = cx.routes.reach().len();
-        self.first_origins.extend(cx.changes.first_origins.drain(..).filter(|node| node.index() < nodes));
+        self.evidence.take_origins(cx);
         let second = cx.custody.clock.second(cx.now);
         for entry in cx.changes.receipted.drain(..) {
+            self.evidence.note_receipt(second, &entry);
             if matches!(entry.place, Place::Kept(since) if second - since > backoff(BY_AIR_S[1], 0) * PROBE_FACTOR)
                 && !cx.routes.reaches(entry.course.target)
             {
@@ -110,8 +92,7 @@ impl Repair {
     }
 
     pub fn start_round<D: Disk>(&mut self, cx: &mut Context<D>, has_new_routes: bool) {
-        self.losses.clear();
-        self.has_lost_origin = self.first_origins.iter().any(|&node| !cx.routes.has_route(cx.now, node));
+        self.evidence.start_round(cx, has_new_routes);
         if has_new_routes {
             let (second, reach) = (cx.custody.clock.second(cx.now), cx.routes.reach());
             self.reach.resize(reach.len(), (false, Second::default()));
@@ -173,12 +154,21 @@ impl Repair {
         if second < due {
             return rest(self, cx, due);
         }
-        let is_probe = !is_reached && self.suspicion(cx, entry, target, since) == Suspicion::None;
-        if is_probe && second < since + LONGEST_BY_AIR && apps.seems_settled(cx, key) {
+        let is_probe = !is_reached && self.evidence.suspicion(cx, entry, target, since) == Suspicion::None;
+        // One that its sender only brought by has a copy at its origin, and another where they went next.
+        let was_brought = entry.tries == 0 && entry.standing() == Standing::Repair;
+        let quiet_for = if was_brought { entry.lifetime.duration() / 2 } else { LONGEST_BY_AIR };
+        if is_probe
+            && (self.evidence.awaits_probe(second, entry, since)
+                || second < since + quiet_for && apps.seems_settled(cx, key))
+        {
             return rest(self, cx, next_look(second, since));
         }
         if !self.charge(cx, entry, course, journey) {
             return rest(self, cx, next_look(second, second));
+        }
+        if is_probe {
+            self.evidence.note_probe(second, entry);
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.
@@ -222,7 +212,7 @@ impl Repair {
         let size = SIZES_BYTES.iter().filter(|&&most| journey.sealed_bytes > most).count();
         let bucket = if size == 0 { class_of(entry).min(1) } else { size + 1 };
         let is_spare = match is_by_air {
-            true => cx.routes.quiet_since().is_some() || self.is_stranded(entry),
+            true => cx.routes.quiet_since().is_some() || self.evidence.is_stranded(entry),
             false => size == SIZES_BYTES.len(),
         };
         let share = if is_spare { SPARE_SHARE } else { SHARE };
@@ -236,28 +226,6 @@ impl Repair {
         let toll = places.into_iter().map(|target| cx.routes.toll(cx.now, Journey { target, ..whole })).max();
         *debt += toll.unwrap_or_default();
         true
-    }
-
-    /// Whether the only copy that was ever sent may be on a node that is gone.
-    fn is_stranded(&self, entry: &Entry) -> bool {
-        self.has_lost_origin && entry.tries == 0 && entry.standing() == Standing::Repair
-    }
-
-    fn suspicion<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        entry: &Entry,
-        target: NodeId,
-        since: Second,
-    ) -> Suspicion {
-        let left_at = Due::at(cx.now).minus(cx.custody.clock.second(cx.now) - since);
-        let loss = *self.losses.entry(target).or_insert_with(|| cx.routes.last_loss(cx.now, target));
-        match loss.filter(|loss| loss.at >= left_at) {
-            _ if !cx.routes.has_route(cx.now, target) || self.is_stranded(entry) => Suspicion::LikelyLost,
-            Some(loss) if loss.lasts => Suspicion::LikelyLost,
-            Some(_) => Suspicion::WasDown,
-            None => Suspicion::None,
-        }
     }
 
     fn due_by_air<D: Disk>(
@@ -279,7 +247,7 @@ impl Repair {
         if !has_route && cx.custody.index.with_fingerprint(entry.fingerprint).any(is_first_copy) {
             return next_look;
         }
-        let suspicion = self.suspicion(cx, entry, journey.target, since);
+        let suspicion = self.evidence.suspicion(cx, entry, journey.target, since);
         let mut first_wait = Duration::from_secs(BY_AIR_S[class_of(entry)]);
         if suspicion == Suspicion::None {
             let toll = cx.routes.toll(now, Journey { sealed_bytes: OVERHEAD_BYTES, ..journey });
@@ -295,6 +263,9 @@ impl Repair {
         // Receipts that a backlog held up are still coming in for a while after it. But one may never end.
         let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.duration() / 6);
         let mut due = since + (patience.min(LONGEST_BY_AIR) + explained);
+        if suspicion == Suspicion::None {
+            due = due.max(since + self.evidence.least_before_probe(second, entry));
+        }
         if due <= second {
             // The receipt waits in a lower lane than the message, and has as far to go.
             let lane = if entry.lane.is_urgent() { entry.lane } else { entry.lane.max(Lane::Receipt) };

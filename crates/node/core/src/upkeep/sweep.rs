@@ -2,6 +2,7 @@
 //! of them could not afford. A round starts when something is due or has changed, and goes in slices. One that has only
 //! news of some mailboxes, as after each attachment, visits only their mail.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Mailbox};
@@ -16,6 +17,7 @@ use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Role, Second, Sender};
 use crate::post::Letter;
 use crate::transit::journey;
+use crate::whereabouts::releases::{Release, Trails};
 use crate::whereabouts::{Whereabouts, detours};
 
 /// Entries visited in one call of `drive`.
@@ -39,6 +41,8 @@ pub struct Changes {
     pub letters: Vec<Letter>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
+    /// Those of this home's residents, for the nodes that they have visited.
+    pub releases: BTreeSet<Release>,
     /// Nodes that had the first copies of messages whose senders have moved here.
     pub first_origins: Vec<NodeId>,
     /// The same with each such message, for the shadows.
@@ -59,6 +63,7 @@ impl Changes {
 
 pub struct Sweep {
     repair: Repair,
+    trails: Trails,
     /// The router's epoch when the last round began. `None` if the router is new, and lacks the old one's queues.
     epoch: Option<u64>,
     round: Option<Round>,
@@ -77,7 +82,13 @@ struct Round {
 
 impl Sweep {
     pub fn new(now: Instant) -> Self {
-        Self { repair: Repair::new(now), epoch: Some(0), round: None, rests_until: now }
+        Self {
+            repair: Repair::new(now),
+            trails: Trails::default(),
+            epoch: Some(0),
+            round: None,
+            rests_until: now,
+        }
     }
 
     pub fn recall_handovers(&mut self) {
@@ -98,6 +109,7 @@ impl Sweep {
 
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, whereabouts: &mut Whereabouts) {
         self.repair.take_changes(cx);
+        self.trails.pass_on(cx);
         if self.deadline(cx.custody, cx.routes, cx.changes).is_none_or(|due| cx.now < due) {
             return;
         }
@@ -129,6 +141,7 @@ impl Sweep {
         }
         let mailboxes = std::mem::take(&mut cx.changes.mailboxes);
         let arrivals = std::mem::take(&mut cx.changes.arrivals);
+        arrivals.iter().for_each(|&mailbox| self.trails.note_arrival(cx, mailbox));
         Round {
             is_whole,
             has_new_routes: last != self.epoch,

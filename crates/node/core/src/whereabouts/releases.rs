@@ -1,9 +1,12 @@
 //! A sender's `Release`, on its way back to the nodes that they have left.
 //!
 //! Each of those keeps its copy for repair, as a move is no proof that any other node has one. The word goes only by IP,
-//! and only once. A copy that it misses costs room and some repairs until it expires.
+//! and only once: to the node that they came from, and to their home, which knows the others. A copy that it misses costs room and some repairs until it expires.
 
-use harbor_bundle::BundleId;
+use std::collections::BTreeMap;
+
+use harbor_bundle::{BundleId, Mailbox};
+use harbor_region::NodeId;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -12,18 +15,53 @@ use crate::context::Context;
 use crate::custody::{Entry, Place, Sender};
 use crate::post::Address;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
     sender: [u8; 8],
     id: BundleId,
 }
 
-/// Tells the node that the sender came here from.
+/// Tells the node that the sender came here from, and their home.
 pub fn pass_back<D: Disk>(cx: &mut Context<D>, sender: Sender, id: BundleId) {
-    if let Some(node) =
-        cx.directory.get(sender).and_then(|known| known.previous).filter(|&node| node != cx.me)
-    {
-        Address::of(node).send(cx, |to| Message::Release(to, Release { sender: sender.0, id }));
+    let Some(known) = cx.directory.get(sender).filter(|known| known.note.is_some()) else { return };
+    let (home, release) = (known.home, Release { sender: sender.0, id });
+    for node in known.previous.filter(|&node| node != cx.me && node != home).into_iter().chain([home]) {
+        match node == cx.me {
+            true => _ = cx.changes.releases.insert(release),
+            false => Address::of(node).send(cx, |to| Message::Release(to, release)),
+        }
+    }
+}
+
+/// The other nodes at which this home's residents have lately been, latest last.
+#[derive(Default)]
+pub struct Trails(BTreeMap<Sender, Vec<NodeId>>);
+
+impl Trails {
+    const MOST: usize = 1 << 14;
+    const LONGEST: usize = 8;
+
+    pub fn note_arrival<D>(&mut self, cx: &Context<D>, mailbox: Mailbox) {
+        if mailbox.home != cx.me {
+            return;
+        }
+        for away in cx.directory.claimants(mailbox).filter(|claimant| claimant.at != cx.me) {
+            if self.0.len() >= Self::MOST {
+                self.0.pop_first();
+            }
+            let trail = self.0.entry(away.id).or_default();
+            trail.retain(|&node| node != away.at);
+            trail.push(away.at);
+            trail.drain(..trail.len().saturating_sub(Self::LONGEST));
+        }
+    }
+
+    pub fn pass_on<D>(&self, cx: &mut Context<D>) {
+        while let Some(release) = cx.changes.releases.pop_first() {
+            for &node in self.0.get(&Sender(release.sender)).into_iter().flatten() {
+                Address::of(node).send(cx, |to| Message::Release(to, release));
+            }
+        }
     }
 }
 
@@ -40,6 +78,8 @@ impl Release {
             cx.tally.count("released_from_afar");
             cx.custody.discard(key);
             pass_back(cx, sender, self.id);
+        } else if cx.directory.get(sender).is_some_and(|known| known.home == cx.me) {
+            cx.changes.releases.insert(self);
         }
     }
 }

@@ -6,6 +6,7 @@ mod clock;
 mod custody;
 mod exodus;
 mod failing_disks;
+mod foreseen;
 mod full_stores;
 mod full_targets;
 mod guards;

@@ -195,6 +195,7 @@ impl<S: Storage> Client<S> {
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();
         for (serial, message) in unexpired {
+            self.outbox.unforeseen.insert(message.handle);
             self.repeat(now, serial, &message)?;
         }
         self.resubmit_controls();

@@ -7,6 +7,7 @@ mod calls;
 mod checks;
 mod contacts;
 mod devices;
+mod foresight;
 mod former;
 mod handshake;
 mod link;
@@ -198,6 +199,7 @@ impl<S: Storage> Client<S> {
             })?;
         }
         self.repeat_next_file(now)?;
+        self.foresee_receipts()?;
         self.drive_calls(now)?;
         self.deposit_new_contacts()?;
         self.forget_heard_releases(now);

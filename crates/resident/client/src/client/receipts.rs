@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{BundleId, Instant, Kind};
+use harbor_bundle::{BundleId, Envelope, Instant, Kind, Lifetime, Mailbox};
+use harbor_region::NodeId;
 
 use super::Client;
 use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use crate::log::Owed;
-use crate::seal::{Binding, TAG_BYTES};
+use crate::seal::{Binding, Key};
 use crate::state::{Conversation, Hold};
 use crate::wire::{Extras, Form, Header, Run};
 use crate::{Discard, Error, Event, Purpose, Storage};
@@ -38,6 +39,29 @@ pub enum Path {
     /// Slow, with time to spare. A duplicate more likely crossed its receipt than outlived it, so only every
     /// second one is answered.
     Queued,
+}
+
+/// Nothing in one is random, so the app that it is for can seal it too.
+pub struct Receipt {
+    pub to: Mailbox,
+    /// That app's.
+    pub handle: u32,
+    pub kind: Kind,
+    pub lifetime: Lifetime,
+    pub run: Run,
+}
+
+impl Receipt {
+    pub fn seal(&self, key: &Key, extras: u8, plain: &[u8]) -> Envelope {
+        let &Self { to, handle, kind, lifetime, run: Run { first, last, digest } } = self;
+        let form = if first == 1 {
+            Form::Known { handle, number: last }
+        } else {
+            Form::Range { handle, first, last }
+        };
+        let header = &Header::new(extras, form).encode();
+        key.envelope(&Binding { to, kind, lifetime, header, series: 0, digest, is_dated: false }, plain)
+    }
 }
 
 impl<S: Storage> Client<S> {
@@ -115,25 +139,12 @@ impl<S: Storage> Client<S> {
         };
         for (run, owed) in Vec::from_iter(conversation.inbox.take_owed()) {
             let kind = if owed == Owed::Urgent { Kind::UrgentReceipt } else { Kind::Receipt };
-            let form = match run {
-                Run { first: 1, last, .. } => Form::Known { handle, number: last },
-                Run { first, last, .. } => Form::Range { handle, first, last },
-            };
-            let extras = self.news_for(conversation);
-            let header = Header::new(extras.flags(), form).encode();
-            let plain = extras.encode(&mut self.stats);
-            let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
-            let binding = Binding {
-                to,
-                kind,
-                lifetime,
-                header: &header,
-                series: 0,
-                digest: run.digest,
-                is_dated: false,
-            };
+            let extras = self.news_for_receipt(conversation);
             // It holds nothing that a resident wrote, and must open whatever either app has forgotten.
-            let envelope = conversation.our_lasting_key(&self.card().key).envelope(&binding, &plain);
+            let key = conversation.our_lasting_key(&self.card().key);
+            let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
+            let news = extras.encode(&mut self.stats);
+            let envelope = Receipt { to, handle, kind, lifetime, run }.seal(&key, extras.flags(), &news);
             let is_same = |(earlier, ..): &mut (BundleId, _)| *earlier == envelope.id();
             if path == Path::Queued
                 && extras == Extras::default()
@@ -141,7 +152,7 @@ impl<S: Storage> Client<S> {
             {
                 continue;
             }
-            self.stats.spend(Purpose::Receipt, header.len() + TAG_BYTES);
+            self.stats.spend(Purpose::Receipt, envelope.sealed.len() - news.len());
             let bundle = self.post(envelope, conversation.seen_at);
             let is_covered = |&mut (_, first): &mut _| (run.first..=run.last).contains(&first);
             if let Some((earlier, ..)) = conversation.slow_receipt.take_if(is_covered)
@@ -153,6 +164,25 @@ impl<S: Storage> Client<S> {
                 conversation.slow_receipt = Some((bundle, run.first));
             }
         }
+    }
+
+    /// A place on the home's own island counts as home. To name it would save no air, and nobody could foresee the receipt.
+    fn news_for_receipt(&self, conversation: &mut Conversation) -> Extras {
+        let home = self.card().home;
+        let island = |node: NodeId| {
+            self.plan
+                .as_ref()
+                .filter(|plan| node.index() < plan.region.nodes.len())
+                .map(|plan| plan.island_of(node))
+        };
+        if self.away_at().and_then(island).is_none_or(|here| Some(here) != island(home)) {
+            return self.news_for(conversation);
+        }
+        let at = conversation.told_at.filter(|&told| island(told) != island(home)).map(|_| home);
+        let told_at = conversation.told_at.filter(|_| at.is_none());
+        let news = Extras { at, ..self.news_for(conversation) };
+        conversation.told_at = told_at;
+        news
     }
 
     pub(super) fn receive_receipt(

@@ -18,6 +18,8 @@ const SLOW_PATIENCE: Duration = Duration::from_secs(6 * 3600);
 const RECEIPT_WAITS: u32 = 24;
 /// It leaves time to recover from a restore within the default lifetime.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(24 * 3600);
+/// A phone is mostly put away within this time.
+const SHORT_VISIT: Duration = Duration::from_secs(120);
 const URGENT_PATIENCE: Duration = Duration::from_secs(5 * 60);
 /// The least and the most that the identity after an alias is given by radio.
 const IDENTITY_PATIENCE: [Duration; 2] = [Duration::from_secs(5 * 60), Duration::from_secs(50 * 60)];
@@ -92,7 +94,10 @@ impl<S: Storage> Client<S> {
                 unsettled.any(|(_, sent, _)| sent.class == Class::Emergency && !sent.is_expired);
         }
         let waited = sending.waiting.map_or(Duration::ZERO, |waiting| now - waiting.since);
+        // The receipt may be on its way from the last node, and an answer would have to follow this app by radio.
+        let is_passing = self.away_at().is_some() && self.link.attached_for(now) < SHORT_VISIT;
         let patience = match outlook {
+            Outlook::Fast if is_passing && !sending.waiting.is_some_and(|it| it.is_urgent) => SLOW_PATIENCE,
             Outlook::Fast => FAST_PATIENCE,
             Outlook::Slow { .. } if sending.waiting.is_some_and(|waiting| waiting.is_urgent) => {
                 URGENT_PATIENCE
@@ -113,7 +118,9 @@ impl<S: Storage> Client<S> {
             && (outlook == Outlook::Fast
                 || sending.count - sending.offered_at_count >= SLOW_RENEWAL_MESSAGES);
         if is_waiting {
-            sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, LONGEST_REVIEW_GAP));
+            sending.review_at = Some(
+                now + waited.clamp(FAST_PATIENCE, if is_passing { SHORT_VISIT } else { LONGEST_REVIEW_GAP }),
+            );
         }
         // They have answered our alias, and shown no sign of the identity that followed it. An offer says it again.
         let names_us = is_nameless && reminds(now, sending, outlook);

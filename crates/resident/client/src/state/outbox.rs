@@ -74,6 +74,8 @@ pub struct Outbox {
     unaccepted: BTreeMap<BundleId, u64>,
     expiries: BTreeSet<(Instant, u64)>,
     next_serial: u64,
+    /// The conversations that have envelopes whose receipts the node has yet to be told of.
+    pub unforeseen: BTreeSet<u32>,
 }
 
 impl Outbox {
@@ -121,6 +123,9 @@ impl Outbox {
 
     pub fn put<S: Storage>(&mut self, records: &mut Records<S>, serial: u64, message: Outgoing) {
         records.put(Table::Outgoing, serial, &message);
+        let bundle = |message: Outgoing| Some(message.sealed?.bundle);
+        self.unforeseen
+            .extend((bundle(message) != self.get(serial).and_then(bundle)).then_some(message.handle));
         if message.is_expired {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);

@@ -293,7 +293,7 @@ impl World {
                 let to = desk.map(|desk| ResidentKey(desk.key).mailbox(desk.home));
                 return Some(ToApp::Desk { to, outlook: self.outlook });
             }
-            ToNode::Bulletin(_) | ToNode::Untaken(_) => {}
+            ToNode::Bulletin(_) | ToNode::Untaken(_) | ToNode::Foresee(_) => {}
             ToNode::Calls(word) => return self.hear_desk(who, word),
             ToNode::Forgo(request) => self.forgone.push(request),
             ToNode::Reconsider => self.reconsidering.push(who),

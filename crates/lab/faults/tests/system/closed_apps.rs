@@ -1,0 +1,82 @@
+//! What a closed app costs on the air.
+
+use std::time::Duration;
+
+use harbor_bundle::Class;
+use harbor_region::NodeId;
+use harbor_scenario::{Action, ResidentId, StartDisk};
+use harbor_sim::Outcome;
+
+use crate::story::*;
+
+/// Ann lives on an island of three gateways. Bob lives at the far end of another, and so does Cai.
+fn islands() -> Story {
+    Story::new([0, 4], &[(0, 1, WIFI), (1, 2, WIFI), (3, 4, WIFI)], &[&[0, 3]])
+}
+
+fn close(story: &mut Story, at_s: u64, resident: ResidentId) {
+    story.at(at_s, Action::Move { resident, node: None });
+    story.steps.last_mut().expect("that step").at += Duration::from_millis(100);
+}
+
+fn count(outcome: &Outcome, name: &str) -> u64 {
+    outcome.summary.counts.get(name).copied().unwrap_or(0)
+}
+
+#[test]
+fn nothing_that_has_arrived_is_repeated_for_a_sender_who_has_closed() {
+    for to in [BOB, CAI] {
+        let mut story = islands();
+        for (class, bytes) in [(Class::Normal, 40), (Class::Bulk, 4000), (Class::Normal, 40)] {
+            story.send_as(class, 60, [ANN, to], bytes);
+        }
+        story.send_as(Class::Emergency, 60, [ANN, BOB], 40);
+        close(&mut story, 60, ANN);
+        story.go(24 * HOUR_S, ANN, 0);
+        let outcome = story.play(25 * HOUR_S, &["unshown=0", "unsettled=0"]);
+        assert_eq!(count(&outcome, "released_by_receipt"), 4);
+        assert_eq!(outcome.summary.air_bytes.get("repair").unwrap_or(&0), &0);
+    }
+}
+
+#[test]
+fn every_gateway_that_a_sender_passed_hears_of_the_receipt() {
+    let mut story = islands();
+    close(&mut story, 30, BOB);
+    story.send(60, [ANN, BOB], 40);
+    [1, 0, 2, 0].into_iter().zip(7..).for_each(|(node, turn)| story.go(10 * turn, ANN, node));
+    close(&mut story, 110, ANN);
+    story.go(120, BOB, 4);
+    let outcome = story.play(60 * HOUR_S, &["unshown=0"]);
+    assert_eq!([count(&outcome, "released_from_afar"), count(&outcome, "repairs_by_radio")], [2, 0]);
+}
+
+/// Bob is closed for nearly two hours, and Ann for good. Returns how often her ten texts are sent again.
+fn repairs_for_closed_recipient(faults: impl FnOnce(&mut Story), back_at: u16) -> u64 {
+    let mut story = islands();
+    close(&mut story, 30, BOB);
+    (0..10).for_each(|_| _ = story.send(60, [ANN, BOB], 40));
+    close(&mut story, 70, ANN);
+    faults(&mut story);
+    story.go(2 * HOUR_S - 600, BOB, back_at);
+    count(&story.play(3 * HOUR_S, &["unshown=0"]), "repairs_by_radio")
+}
+
+#[test]
+fn one_probe_serves_all_of_a_closed_recipients_mail() {
+    assert_eq!(repairs_for_closed_recipient(|_| {}, 4), 1);
+}
+
+#[test]
+fn mail_that_a_lost_homes_mirror_has_is_not_sent_again() {
+    assert_eq!(repairs_for_closed_recipient(|story| story.at(HOUR_S, Action::Kill(vec![NodeId(4)])), 3), 1);
+}
+
+#[test]
+fn mail_that_is_lost_with_a_home_and_its_mirror_is_sent_again() {
+    let lose_both = |story: &mut Story| {
+        story.at(HOUR_S, Action::Kill(vec![NodeId(3), NodeId(4)]));
+        story.at(HOUR_S + 5, Action::Start { nodes: vec![NodeId(3)], disk: StartDisk::Empty });
+    };
+    assert!(repairs_for_closed_recipient(lose_both, 3) >= 10);
+}

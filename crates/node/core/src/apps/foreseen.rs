@@ -1,0 +1,117 @@
+//! Receipts that senders' apps have foreseen, which release their messages though those apps are closed.
+//!
+//! Only the two residents can make an envelope with such an id. The receipt still goes on to its app, which alone says
+//! "delivered". This is all in memory: after a restart a copy is repaired until its app is back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use harbor_bundle::app::{Foresight, ReceiptPrint};
+use harbor_bundle::{BundleId, Mailbox};
+use harbor_region::NodeId;
+use harbor_store::{Disk, Key};
+
+use crate::context::Context;
+use crate::custody::{Entry, Fingerprint, Sender};
+use crate::whereabouts::releases;
+
+/// Past this, only those that replace others are kept.
+const MOST_BYTES: usize = 4 << 20;
+/// One sender may have foresights for so many contacts.
+const MOST_OF_A_SENDER: usize = 256;
+/// What one takes in the table, besides its lists.
+const ROW_BYTES: usize = 128;
+
+#[derive(Default)]
+pub struct Foreseen {
+    by_sender: BTreeMap<(Sender, Mailbox), Foresight>,
+    bytes: usize,
+    tidied: Option<(Sender, Mailbox)>,
+}
+
+fn bytes_of(foresight: &Foresight) -> usize {
+    ROW_BYTES + size_of_val(&foresight.messages[..]) + size_of_val(&foresight.receipts[..])
+}
+
+fn is_wanted<D>(cx: &Context<D>, foresight: &Foresight) -> bool {
+    let is_held =
+        |&id: &BundleId| cx.custody.index.with_fingerprint(Fingerprint::of(id)).any(|(_, it)| it.is_own());
+    foresight.messages.iter().rev().any(is_held)
+}
+
+impl Foreseen {
+    pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, foresight: Foresight) {
+        if foresight.messages.len() > Foresight::MOST_MESSAGES
+            || foresight.receipts.len() > Foresight::MOST_RECEIPTS
+        {
+            return cx.tally.drop("bad_submission");
+        }
+        let row = (sender, foresight.to);
+        self.bytes -= self.by_sender.remove(&row).as_ref().map_or(0, bytes_of);
+        self.tidy(cx);
+        let has_room = self.bytes + bytes_of(&foresight) <= MOST_BYTES
+            && self.of(sender, sender).nth(MOST_OF_A_SENDER - 1).is_none();
+        if has_room && is_wanted(cx, &foresight) {
+            self.bytes += bytes_of(&foresight);
+            self.by_sender.insert(row, foresight);
+        }
+    }
+
+    /// Each new one pays for a look at two others in turn, so at most half are for messages that have gone.
+    fn tidy<D>(&mut self, cx: &Context<D>) {
+        for _ in 0..2 {
+            let later = self.tidied.and_then(|row| self.by_sender.range((Excluded(row), Unbounded)).next());
+            let Some((&row, foresight)) = later.or(self.by_sender.first_key_value()) else { return };
+            self.tidied = Some(row);
+            if !is_wanted(cx, foresight) {
+                self.bytes -= bytes_of(foresight);
+                self.by_sender.remove(&row);
+            }
+        }
+    }
+
+    fn of(&self, first: Sender, last: Sender) -> impl Iterator<Item = (Sender, &Foresight)> {
+        let [low, high] = [0, u16::MAX].map(|end| Mailbox { home: NodeId(end), hint: end });
+        self.by_sender.range((first, low)..=(last, high)).map(|(&(sender, _), it)| (sender, it))
+    }
+
+    /// Looks at the receipts that have come since the last turn.
+    pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
+        for key in std::mem::take(&mut cx.custody.watched.receipts) {
+            for (sender, id) in self.covered_by(cx, key) {
+                if let Some((key, _)) =
+                    cx.custody.find(id, Entry::is_own).filter(|(_, it)| it.sender == Some(sender))
+                {
+                    cx.tally.count("released_by_receipt");
+                    cx.changes.receipted.extend(cx.custody.index.get(key));
+                    cx.custody.discard(key);
+                    releases::pass_back(cx, sender, id);
+                }
+            }
+            self.tidy(cx);
+        }
+    }
+
+    /// An app that is attached speaks for itself.
+    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<(Sender, BundleId)> {
+        let (mut covered, mut print) = (BTreeSet::new(), None);
+        let Some(Entry { to, fingerprint, .. }) = cx.custody.index.get(key) else { return covered };
+        let [first, last] = [u8::MIN, u8::MAX].map(|fill| {
+            Sender(std::array::from_fn(|place| *to.hint.to_le_bytes().get(place).unwrap_or(&fill)))
+        });
+        for (sender, foresight) in self.of(first, last) {
+            for (foreseen, places) in &foresight.receipts {
+                if foreseen.0.starts_with(&fingerprint.0.to_be_bytes())
+                    && cx.directory.get(sender).is_none_or(|known| known.app.is_none())
+                {
+                    print = print
+                        .or_else(|| Some(ReceiptPrint::of(cx.custody.read(key).ok()?.bundle.envelope.id())));
+                    let messages = foresight.messages.get(places.start.into()..places.end.into());
+                    let messages = messages.filter(|_| print == Some(*foreseen)).unwrap_or_default();
+                    covered.extend(messages.iter().map(|&id| (sender, id)));
+                }
+            }
+        }
+        covered
+    }
+}

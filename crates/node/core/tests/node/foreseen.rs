@@ -1,0 +1,39 @@
+//! Only the very receipt that a sender foresaw releases anything, and only what is that sender's.
+
+use harbor_bundle::app::{Foresight, ReceiptPrint, ToNode};
+use harbor_bundle::{Envelope, Kind};
+
+use crate::rig::Rig;
+
+#[test]
+fn a_foreseen_receipt_releases_what_it_covers_and_still_reaches_its_app() {
+    let mut rig = Rig::line(&[64; 2]);
+    let [ana, eve, ben] = [0, 0, 1].map(|home| rig.resident(home));
+    rig.run_s(10);
+    let texts = [(); 2].map(|_| rig.post(ana, ben, Kind::Normal));
+    let [receipt, eves, wide] = [ana, eve, ana].map(|to| rig.seal(ben, to, Kind::Receipt, 17));
+    let foresee = |receipts: &[(&Envelope, u8)]| {
+        let receipts = receipts.iter().map(|&(it, end)| (ReceiptPrint::of(it.id()), 0..end)).collect();
+        ToNode::Foresee(Foresight {
+            to: texts[0].to,
+            messages: texts.iter().map(Envelope::id).collect(),
+            receipts,
+        })
+    };
+    rig.say(ana, foresee(&[(&receipt, 1), (&wide, 200)]));
+    rig.say(eve, foresee(&[(&eves, 2)]));
+    rig.run_s(1);
+    [ana, eve].into_iter().for_each(|who| rig.detach(who));
+
+    rig.post(ben, ana, Kind::Receipt);
+    [&eves, &wide].into_iter().for_each(|it| rig.submit(ben, it, None, false));
+    rig.run_s(1);
+    assert_eq!(rig.tally(0, "released_by_receipt"), 0);
+
+    rig.submit(ben, &receipt, None, false);
+    rig.run_s(60);
+    assert_eq!(texts.each_ref().map(|text| rig.apps[ben].copies_of(text) > 1), [false, true]);
+    rig.attach(ana, 0);
+    rig.run_s(1);
+    assert_eq!(rig.apps[ana].copies_of(&receipt), 1);
+}
