@@ -193,8 +193,8 @@ fn an_answer_with_a_guessed_tag_is_read_and_releases_nothing() {
     rig.send(0, 1, Kind::Normal, 40);
     rig.run(Duration::from_millis(300));
     for guess in 0..1000u32 {
-        // The head of a text's "stored" from member 1 to member 0, its tag, and room for the check.
-        let answer = [&[0x04, 0x05, 0x80][..], &guess.to_be_bytes(), &[0; 2]].concat();
+        // The head of a text's "stored" from member 1 to member 0, its tag, no next turn, and room for the check.
+        let answer = [&[0x04, 0x05][..], &guess.to_be_bytes(), &[0; 3]].concat();
         rig.inject(0, rig.as_insider(&answer));
     }
     let now = rig.now;

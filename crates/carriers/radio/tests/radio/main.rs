@@ -15,5 +15,6 @@ mod modems;
 mod news;
 mod priority;
 mod rig;
+mod rounds;
 mod scarcity;
 mod waves;

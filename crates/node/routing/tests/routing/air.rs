@@ -343,3 +343,15 @@ fn texts_go_round_a_radio_node_for_as_long_as_its_disk_fails() {
     net.run(10.0);
     assert_eq!(net.walk(5, 3, Text), [5, 0, 1, 3]);
 }
+
+#[test]
+fn emergencies_go_round_a_deep_queue_of_their_own_at_a_node_that_a_link_reaches() {
+    let trunks = [[1, 3], [0, 2], [2, 3]].map(|members| channel(&members));
+    let mut net = Net::with_channels(vec![link(0, 1, Wifi)], trunks.into());
+    (0..3).for_each(|_| net.queue(1, 3, Emergency, 60));
+    net.run(12.0);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 1, 3]);
+    (0..200).for_each(|_| net.queue(1, 3, Emergency, 60));
+    net.run(12.0);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 2, 3]);
+}

@@ -29,6 +29,8 @@ const LULL_EXCHANGES: u32 = 2;
 const CHEAP_TO_REPEAT: f64 = 3.5;
 /// The modem needs room for a turn's poll, and for an answer.
 const SPARE_FRAMES: u32 = 2;
+/// A round's slots are so many times as long, as all whose slots come during a frame hand theirs over, and then contend.
+const ROUND_STRETCH: u32 = 3;
 
 pub struct Bursts;
 
@@ -45,6 +47,7 @@ impl Scheme for Bursts {
             most_frames: spec.frames_held() as u32 - SPARE_FRAMES,
             shares_turn: Some(Priority::Emergency),
             miss_allowance: 2,
+            round_stretch: ROUND_STRETCH,
         }
     }
 
@@ -58,6 +61,10 @@ impl Scheme for Bursts {
             Priority::Routine => claim.draw(WINDOW_SLOTS / 2, station.luck),
             _ => contention.lateness(claim) + claim.draw(WINDOW_SLOTS, station.luck),
         };
+        let in_round = contention.urgent_rounds(now).and_then(|rounds| {
+            rounds.slot_among_emergencies(now, claim, station.luck).or(rounds.slot(now, claim, station.luck))
+        });
+        let slots = in_round.map_or(slots, |slot| slot * ROUND_STRETCH);
         let wait = station.timing.slot * slots;
         let lull = if claim.priority == Priority::Expedited { LULL_EXCHANGES } else { 0 };
         let at =

@@ -45,6 +45,8 @@ pub(super) struct Traits {
     pub shares_turn: Option<Priority>,
     /// Polls are also missed for reasons of timing, so it takes this many times as many to doubt a neighbour.
     pub miss_allowance: u32,
+    /// A round's slots are this many times as long as others, so it takes as many times the crowd to be worth one.
+    pub round_stretch: u32,
 }
 
 pub(super) trait Scheme: Sync {

@@ -1,0 +1,111 @@
+//! Taking turns on a channel where some member hears all others.
+
+use std::f64::consts::TAU;
+
+use harbor_bundle::{BundleId, Kind};
+use harbor_region::ModemKind;
+
+use crate::rig::{MODEMS, Rig, region, secs};
+
+/// Nodes 0 and 1 hear everyone. The others stand round them, and each is hidden from the far side.
+fn town(members: usize, kind: ModemKind, seed: u64) -> Rig {
+    let mut region = region(&[&Vec::from_iter(0..members)]);
+    for (number, node) in region.nodes.iter_mut().enumerate() {
+        let (angle, km) = (TAU * 0.618 * number as f64, if number < 2 { 0.5 } else { 5.0 });
+        (node.x_km, node.y_km) = (km * angle.cos(), km * angle.sin());
+    }
+    (region.channels[0].range_km, region.channels[0].loss) = (Some(8.0), 0.05);
+    region.equip(kind);
+    let mut rig = Rig::new(region, seed);
+    rig.run(secs(60));
+    rig
+}
+
+/// One from each house, to each hub in turn.
+fn all_send(rig: &mut Rig, kind: Kind) -> Vec<BundleId> {
+    (2..rig.hosts.len()).map(|house| rig.send(house, house % 2, kind, 60)).collect()
+}
+
+fn send_aged(rig: &mut Rig, from: usize, count: usize, age_s: u64) -> Vec<BundleId> {
+    let send = |_| {
+        let mut bundle = rig.bundle(0, Kind::Normal, 60);
+        bundle.age = secs(age_s);
+        rig.submit(from, bundle)
+    };
+    (0..count).map(send).collect()
+}
+
+fn have_come(rig: &Rig, ids: &[BundleId]) -> usize {
+    ids.iter().filter(|&&id| rig.wait_of(id).is_some()).count()
+}
+
+#[test]
+fn a_hundred_urgent_senders_at_once_do_not_jam_any_kind_of_modem() {
+    for (modem, kind) in MODEMS.into_iter().flat_map(|it| [(it, Kind::Emergency), (it, Kind::UrgentReceipt)])
+    {
+        let mut rig = town(102, modem, 1);
+        let before = rig.frames.len();
+        all_send(&mut rig, kind);
+        rig.finish(secs(900));
+        let frames = rig.frames.len() - before;
+        assert!(frames < 2500, "{frames} frames for {kind:?} on {modem:?}");
+    }
+}
+
+#[test]
+fn a_crowd_is_served_while_one_hub_is_dead_and_after_both_restart() {
+    for seed in 0..4 {
+        let mut rig = town(62, ModemKind::Sx1262, seed);
+        let sent = all_send(&mut rig, Kind::Emergency);
+        rig.run(secs(8));
+        rig.kill(0);
+        let to_the_other = Vec::from_iter(sent.into_iter().skip(1).step_by(2));
+        assert!(rig.run_until(secs(90), |rig| have_come(rig, &to_the_other) == 30));
+        all_send(&mut rig, Kind::Emergency);
+        rig.kill(1);
+        (0..2).for_each(|hub| rig.start(hub));
+        rig.finish(secs(200));
+    }
+}
+
+#[test]
+fn an_emergency_waits_for_no_lap_once_the_crowd_has_gone() {
+    let mut rig = town(102, ModemKind::Sx1262, 1);
+    all_send(&mut rig, Kind::Emergency);
+    rig.finish(secs(400));
+    rig.run(secs(30));
+    let sent = Vec::from_iter((2..22).map(|house| {
+        let id = rig.send(house, 0, Kind::Emergency, 60);
+        rig.finish(secs(20));
+        id
+    }));
+    let late = sent.iter().filter(|&&id| rig.wait_of(id) > Some(secs(1))).count();
+    assert!(late <= 5, "{late}");
+}
+
+#[test]
+fn a_long_queue_of_old_texts_is_not_held_to_an_even_share_of_the_turns() {
+    for seed in 0..4 {
+        let mut rig = town(42, ModemKind::Sx1262, seed);
+        let newer = Vec::from_iter((3..42).flat_map(|house| send_aged(&mut rig, house, 100, 0)));
+        let older = send_aged(&mut rig, 2, 800, 1000);
+        assert!(rig.run_until(secs(900), |rig| rig.hosts[2].queues.held.is_empty()));
+        assert_eq!(have_come(&rig, &older), 800);
+        // With even shares, all of those would have gone first.
+        assert!(have_come(&rig, &newer) < newer.len() * 3 / 4);
+    }
+}
+
+#[test]
+fn nobody_goes_on_waiting_for_the_old_texts_of_a_member_that_has_died() {
+    let mut rig = town(102, ModemKind::Sx1262, 1);
+    send_aged(&mut rig, 2, 800, 1000);
+    rig.run(secs(30));
+    rig.kill(2);
+    let newer = Vec::from_iter((3..102).flat_map(|house| send_aged(&mut rig, house, 40, 0)));
+    let before = rig.frames.len();
+    assert!(rig.run_until(secs(900), |rig| rig.hosts[0].delivered.len() >= newer.len() / 2));
+    let silent_laps =
+        rig.frames[before..].windows(2).filter(|two| two[1].start - two[0].end > secs(1)).count();
+    assert!(silent_laps < 15, "{silent_laps}");
+}
