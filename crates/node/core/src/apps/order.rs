@@ -1,7 +1,8 @@
 //! The order in which texts get the air. Relays only sort by due time, so the origin decides it, with a deferral.
 //!
-//! A sender's first text has none. Their *later* ones yield to everybody's first, and then the cheapest go first, which
-//! gets the most texts there soonest. Those deferrals are bounded, so nothing starves.
+//! A sender's first text has none. In a *rush* their *later* ones yield to everybody's first, and then the cheapest go
+//! first, which gets the most texts there soonest. Those deferrals are bounded, so nothing starves. Under a steady load
+//! the oldest go first, as any other order would have the same few wait for every lull.
 
 use std::time::Duration;
 
@@ -21,25 +22,51 @@ const EACH_BYTE: Duration = Duration::from_secs(4);
 const DEAREST: Duration = Duration::from_secs(1024);
 /// Texts pass each other only within a round of this length. Otherwise a rush's dearest would wait for all that follows it.
 const ROUND: Duration = Duration::from_secs(150);
+/// A rush is more than this from each attached app, which is ten times a usual day's texts by air.
+const RUSH_TEXTS_PER_S: f64 = 0.003;
+/// It must run ahead of that by so many texts and seconds, and a few apps count as so many more. Anyone may chat.
+const RUSH_TEXTS: f64 = 5.0;
+const RUSH_S: f64 = 10.0;
+const SPARE_APPS: usize = 5;
 /// Under 1 MiB. Texts of any further conversation count as the dearest.
 const MOST_CONVERSATIONS: usize = 28_000;
 
 #[derive(Default)]
 pub struct Order {
+    /// A virtual clock at the pace of a rush, and when it was last seen to be ahead.
+    pace: Instant,
+    rushed_at: Option<Instant>,
     round_ends: Instant,
     /// When the last text falls due, of the rounds before this one and of all.
     last_due: [Instant; 2],
-    /// The same for each conversation, while a new text could still fall due before that.
+    /// The same for each conversation, until then.
     conversations: FxHashMap<(Sender, Mailbox), Instant>,
 }
 
 impl Order {
+    /// Counts a text for the air, with so many apps attached. Drafts that waited in a closed app make no rush.
+    pub fn note_text(&mut self, now: Instant, age: Duration, apps: usize) {
+        let gap_s = 1.0 / (RUSH_TEXTS_PER_S * (apps + SPARE_APPS) as f64);
+        let ahead = now + Duration::from_secs_f64(RUSH_TEXTS * gap_s + RUSH_S);
+        if age < ROUND / 4 {
+            self.pace = (self.pace.max(now) + Duration::from_secs_f64(gap_s)).min(ahead + ROUND / 4);
+        }
+        if self.pace > ahead {
+            self.rushed_at = Some(now);
+        }
+    }
+
     /// The least deferral of a later text that is submitted now.
     pub fn admit<D>(&mut self, cx: &mut Context<D>, text: Journey) -> Duration {
         if self.round_ends <= cx.now {
-            (self.round_ends, self.last_due[0]) = (cx.now + ROUND, self.last_due[1]);
-            self.conversations.retain(|_, due| *due + ROUND > cx.now + LATER);
+            // Rounds that follow a rush keep their order, and their deferrals still shrink to nothing.
+            (self.round_ends, self.last_due) =
+                (cx.now + ROUND, [self.last_due[1], self.last_due[1] + ROUND / 2]);
+            self.conversations.retain(|_, due| *due > cx.now);
             self.conversations.shrink_to(2 * self.conversations.len());
+        }
+        if self.rushed_at != Some(cx.now) {
+            return self.last_due[1] - cx.now;
         }
         self.last_due[1] = self.last_due[1].max(cx.now + LATER + price(cx, text, 1));
         LATER.max(self.last_due[0] - cx.now)
@@ -54,7 +81,7 @@ impl Order {
         key: Key,
         texts: usize,
     ) {
-        let Some(entry) = cx.custody.index.get(key) else { return };
+        let Some(entry) = cx.custody.index.get(key).filter(|_| self.rushed_at >= Some(since)) else { return };
         let (age, envelope) = (entry.age(cx.custody.clock.second(cx.now)), journey(cx, key, &entry));
         let before = self.conversations.get(&(sender, entry.to)).copied();
         let is_tracked = before.is_some() || self.conversations.len() < MOST_CONVERSATIONS;
@@ -73,4 +100,30 @@ fn price<D>(cx: &mut Context<D>, envelope: Journey, texts: usize) -> Duration {
     // A keeper that IP reaches may send it on by air.
     let hops = cx.routes.route(cx.now, envelope).map_or(0, |step| step.metered_hops).max(1);
     (EACH_BYTE * envelope.sealed_bytes * hops.into() / texts as u32).min(DEAREST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first and last seconds at which there is a rush, if each app sends so many texts an hour for two minutes, and
+    /// then three an hour.
+    fn rush(apps: usize, each_hour: f64) -> Option<[u64; 2]> {
+        let (mut order, mut at_s, mut seen) = (Order::default(), 0.0, Vec::new());
+        while at_s < 3600.0 {
+            let now = Instant::ZERO + Duration::from_secs_f64(at_s);
+            order.note_text(now, Duration::ZERO, apps);
+            seen.extend((order.rushed_at == Some(now)).then_some(at_s as u64));
+            at_s += 3600.0 / apps as f64 / if at_s < 120.0 { each_hour } else { 3.0 };
+        }
+        Some([*seen.first()?, *seen.last()?])
+    }
+
+    #[test]
+    fn a_burst_is_a_rush_in_a_house_or_a_shelter_and_a_busy_day_is_not() {
+        for (apps, within_s) in [(8, 60), (300, 5), (5000, 5)] {
+            assert!(rush(apps, 90.0).is_some_and(|[first, last]| first < within_s && last < 200), "{apps}");
+            assert_eq!(rush(apps, 3.0), None);
+        }
+    }
 }
