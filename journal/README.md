@@ -42,6 +42,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [memory](memory.md): Giving memory back after a storm
 - [repair](repair.md): When to send a message again
 - [repair-on-evidence](repair-on-evidence.md): Resending by radio only on a sign of loss
+- [closed-apps](closed-apps.md): Foreseen receipts, and what phones in pockets still cost
 - [fairness](fairness.md): Sharing the air between residents
 - [whereabouts](whereabouts.md): Finding people who have fled
 - [degraded-start](degraded-start.md): Starting a node with what still works
