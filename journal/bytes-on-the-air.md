@@ -5,7 +5,7 @@
 The grid's busiest channels are bound by time, and about two thirds of that is the bytes of texts. The log of a conversation and a longer date had just added to them.
 We logged each batch that a radio received in `storm-long` on `grid`, seed 501, with `--modem sx1262`, until 216,394 bundles of texts had made a hop. They held 1.74 texts each, and most were in batches of 30 or more.
 
-| bytes for each bundle | before | now | floor |
+| bytes for each bundle | before | with all three changes | floor |
 | --- | --- | --- | --- |
 | Words, at 19 for a text | 33.2 | 33.2 | 33.2 |
 | Tag | 16 | 16 | 16 |
@@ -31,9 +31,14 @@ We first guessed that a stamp was two bytes, as it is for a confirmed start. In 
 
 A receipt is 1.2 B shorter too, and an emergency 1.5. In `storm-third` on `grid`, seed 501, one run each, the texts' median went from 954 to 915 s, their p90 from 1,545 to 1,429 and their p99 from 1,881 to 1,779. The emergencies' p99 was 2.2 and 2.3 s.
 
-Two lives' texts are now taken for one if they have the same words and 29 equal random bits. A receipt's digest already had only 32, for any words.
+Two lives' texts were then taken for one if they had the same words and 29 equal random bits. A receipt's digest already had only 32, for any words.
 
 The table keeps nothing from one batch to the next, so no loss or restart can put two ends out of step. The range coder is our own, as its last byte is chosen to suit the bytes that follow it, and a library's ending would cost a lone emergency more than it gains.
+
+## Two of those were undone
+
+A tester, which was a model, [ruled against](checks/apps-second.md) the clear slot and the shorter name. The first gave away a sender's clock error, and the second could lose a text in a large region.
+Only the range code stays. By the table above, a bundle then takes about 65.2 B, and the storm's figures above are for all three changes.
 
 ## Built and not kept
 

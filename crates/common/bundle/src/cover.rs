@@ -26,27 +26,28 @@ pub struct Cover {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
-    pub period: u16,
     pub mark: u16,
     /// Two bits about its parent, and a name.
-    pub start: Option<(u8, u16)>,
+    pub start: Option<(u8, u32)>,
 }
 
 impl Stamp {
     pub const MARK_BITS: u32 = 15;
-    pub const NAME_BITS: u32 = 14;
+    pub const NAME_BITS: u32 = 22;
 
     fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let mut word = || take(bytes).map(u16::from_be_bytes);
-        let (period, mark) = (word()?, word()?);
-        let start = if mark & IS_NAMED == 0 { None } else { Some(word()?) };
+        let mark = u16::from_be_bytes(take(bytes)?);
+        let start = if mark & IS_NAMED == 0 { None } else { Some(take(bytes)?) };
+        let start = start.map(|[high, middle, low]| u32::from_be_bytes([0, high, middle, low]));
         let start = start.map(|it| ((it >> Self::NAME_BITS) as u8, it % (1 << Self::NAME_BITS)));
-        Some(Self { period, mark: mark % IS_NAMED, start })
+        Some(Self { mark: mark % IS_NAMED, start })
     }
 
-    fn words(self) -> impl Iterator<Item = u16> {
-        let start = self.start.map(|(parent, name)| u16::from(parent) << Self::NAME_BITS | name);
-        [self.period, self.mark | start.map_or(0, |_| IS_NAMED)].into_iter().chain(start)
+    fn bytes(self) -> impl Iterator<Item = u8> {
+        let start = self.start.map(|(parent, name)| u32::from(parent) << Self::NAME_BITS | name);
+        let mark = self.mark | start.map_or(0, |_| IS_NAMED);
+        let start = start.into_iter().flat_map(|it| it.to_be_bytes().into_iter().skip(1));
+        mark.to_be_bytes().into_iter().chain(start)
     }
 }
 
@@ -95,7 +96,7 @@ impl Cover {
                 bytes.extend([MEDIUM | self.handle, last.wrapping_add(1)]);
             }
         }
-        bytes.extend(self.stamp.into_iter().flat_map(Stamp::words).flat_map(u16::to_be_bytes));
+        bytes.extend(self.stamp.into_iter().flat_map(Stamp::bytes));
         bytes
     }
 }

@@ -12,7 +12,6 @@ pub struct Covers {
     handle: Number,
     before: Number,
     more: Number,
-    period: Repeating,
     is_bare: Flag,
     /// For a conversation's first message, and for the others.
     parent: [Repeating; 2],
@@ -31,7 +30,6 @@ impl Covers {
             handle: Number::new(3).guessing(&[15, 10]),
             before: Number::new(0),
             more: Number::new(0),
-            period: Repeating::new(None),
             is_bare: Flag::SELDOM,
             parent: [1, 0].map(|usual| Repeating::new(Some(usual))),
             whole_bytes: Number::new(6),
@@ -58,15 +56,14 @@ impl Covers {
         Some(cover)
     }
 
-    fn stamp(&mut self, coder: &mut impl Coder, before: u8, Stamp { period, mark, start }: Stamp) -> Stamp {
+    fn stamp(&mut self, coder: &mut impl Coder, before: u8, Stamp { mark, start }: Stamp) -> Stamp {
         let (parent, name) = start.unwrap_or_default();
         Stamp {
-            period: self.period.code(coder, period, |coder, it| coder.bits(u16::BITS, it)) as u16,
             mark: coder.bits(Stamp::MARK_BITS, mark) as u16,
             start: (!self.is_bare.code(coder, start.is_none())).then(|| {
                 let parent =
                     self.parent[usize::from(before > 0)].code(coder, parent, |coder, it| coder.bits(2, it));
-                (parent as u8, coder.bits(Stamp::NAME_BITS, name) as u16)
+                (parent as u8, coder.bits(Stamp::NAME_BITS, name))
             }),
         }
     }

@@ -11,7 +11,7 @@ use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Alias, Key, Secret, TAG_BYTES, pair_secret};
 use crate::state::{AliasUse, Conversation};
-use crate::wire::{Form, Handshake, Header, Period, ReturnAddress, Sender, Stamp};
+use crate::wire::{Form, Handshake, Header, ReturnAddress, Sender, Stamp};
 use crate::{Card, Discard, Error, Event, Storage, Trust};
 
 /// The first message has no key of the sender's to go by.
@@ -60,12 +60,11 @@ impl<S: Storage> Client<S> {
         let (label, plain) = [LABEL, FORMER_LABEL].into_iter().find_map(open)?;
         let mut rest = &plain[..];
         let address = ReturnAddress::take(&mut rest).ok()?;
-        let period = (label == LABEL).then(|| Period::take(&mut rest)).transpose().ok()?;
-        let stamp = period.map(|_| Stamp::take(&mut rest)).transpose().ok()?;
+        let stamp = (label == LABEL).then(|| Stamp::take(&mut rest)).transpose().ok()?;
         let ReturnAddress { handle, series, number, extras, .. } = address;
         let form = Form::Introduction { from: Sender::Aliased, handle, series, number, replaces: None };
         (incoming.header, incoming.plain) =
-            (Header { stamp, period, ..Header::new(extras, form) }, Some(rest.to_vec()));
+            (Header { stamp, ..Header::new(extras, form) }, Some(rest.to_vec()));
         Some(Aliased { alias, address, incoming })
     }
 

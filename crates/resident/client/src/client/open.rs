@@ -7,7 +7,7 @@ use super::Client;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Binding, Key, Leaf, Print};
 use crate::state::Conversation;
-use crate::wire::{Form, Header, Mark, Period, Place, Sender, Stamp};
+use crate::wire::{Form, Header, Mark, Place, Sender, Stamp};
 use crate::{Discard, Error, Storage, Trust};
 
 /// What a tag covers that the envelope doesn't say.
@@ -71,8 +71,7 @@ impl<'a> Incoming<'a> {
             return self.header.stamp.map(|_| self.clone());
         }
         let (whole, mut sealed) = (&self.delivery.envelope.sealed[..], self.sealed);
-        let (period, stamp) = (Period::take(&mut sealed).ok()?, Stamp::take(&mut sealed).ok()?);
-        let header = Header { stamp: Some(stamp), period: Some(period), ..self.header };
+        let header = Header { stamp: Some(Stamp::take(&mut sealed).ok()?), ..self.header };
         Some(Self {
             header,
             header_bytes: &whole[..whole.len() - sealed.len()],

@@ -45,29 +45,27 @@ impl<S: Storage> Client<S> {
         let (key, ratchet) = ratcheted.unzip();
         let implied = Check::implied(ratchet.zip(key.as_ref()), body.packed());
         extras.aside.check = Some(naming.check).filter(|&check| check != implied);
-        let (period, hidden_date) = self.date(now, &message, since_writing, stamp, &extras).split();
         let (header, mut plain, alias_key) = match form {
             Form::Introduction { from: Sender::Aliased, series, .. } => {
                 let (mailbox, is_walk_up) = (self.card().mailbox(), self.identity.is_walk_up);
                 let address =
                     ReturnAddress { mailbox, is_walk_up, handle, series, number, extras: extras.flags() };
                 let (public, key) = self.wear_alias(conversation);
-                (public.to_vec(), [address.encode(), period.0.into(), stamp.encode()].concat(), Some(key))
+                (public.to_vec(), [address.encode(), stamp.encode()].concat(), Some(key))
             }
             _ => (
-                Header { stamp: Some(stamp), period: Some(period), ..Header::new(extras.flags(), form) }
-                    .encode(),
+                Header { stamp: Some(stamp), ..Header::new(extras.flags(), form) }.encode(),
                 Vec::new(),
                 None,
             ),
         };
-        let naming_bytes = header.len() + plain.len() - period.0.len();
         let session_bytes =
-            if matches!(form, Form::Known { .. }) { naming_bytes } else { 1 + stamp.encode().len() };
+            if matches!(form, Form::Known { .. }) { header.len() } else { 1 + stamp.encode().len() };
         self.stats.spend(Purpose::Session, session_bytes);
-        self.stats.spend(Purpose::FirstContact, naming_bytes - session_bytes);
-        self.stats.spend(Purpose::Written, period.0.len() + hidden_date.len());
-        plain.extend(hidden_date);
+        self.stats.spend(Purpose::FirstContact, header.len() + plain.len() - session_bytes);
+        let written = self.date(now, &message, since_writing, stamp, &extras).encode();
+        self.stats.spend(Purpose::Written, written.len());
+        plain.extend(written);
         plain.extend(extras.encode(&mut self.stats));
         plain.extend(body.packed());
 
@@ -130,7 +128,7 @@ impl<S: Storage> Client<S> {
             Form::Known { handle: their_handle, .. } if !conversation.wears_alias() => {
                 let contact = conversation.contact.card.key;
                 let coupling = Coupling { contact, ratchet, lifetime, their_handle, number, stamp };
-                let car = Car { extras: extras.flags(), period: Some(period), plain };
+                let car = Car { extras: extras.flags(), plain };
                 self.offer_train((&key, &binding), coupling, sealed.bundle, car)
             }
             _ => None,

@@ -32,10 +32,8 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Stop> {
         let opened = self.open_message(conversation, incoming, number)?;
         let mut packed = &opened.plain[..];
-        let written = match opened.header.period {
-            Some(period) => Some(Written::join(period, &mut packed)?),
-            None => opened.expected.is_dated.then(|| Written::take(&mut packed)).transpose()?,
-        };
+        let take_date = if opened.header.stamp.is_some() { Written::take_with_round } else { Written::take };
+        let written = opened.expected.is_dated.then(|| take_date(&mut packed)).transpose()?;
         let (mut message, extras) = self.read(conversation, &opened, number, &mut packed)?;
         let body = Body { class, packed: Some(opened.plain.slice_ref(packed)) };
         self.check_blocks(conversation, &message)?;

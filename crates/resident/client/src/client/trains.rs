@@ -61,8 +61,8 @@ impl<S: Storage> Client<S> {
         waiting.cars.push(car);
         let Coupling { their_handle: handle, number: last, .. } = coupling;
         let form = Form::Range { handle, first: last - earlier.len() as u32, last };
-        let Car { extras, period, .. } = waiting.cars[0];
-        let header = Header { stamp: Some(waiting.stamp), period, ..Header::new(extras, form) }.encode();
+        let header =
+            Header { stamp: Some(waiting.stamp), ..Header::new(waiting.cars[0].extras, form) }.encode();
         let seal = || key.seal(&Binding { header: &header, ..*binding }, &Car::join(&waiting.cars));
         let sealed = if earlier.is_empty() { Default::default() } else { seal() };
         waiting.ids.push(id);
@@ -120,7 +120,7 @@ impl<S: Storage> Client<S> {
         let cars = Car::split(
             (last - first) as usize + 1,
             incoming.header.extras,
-            opened.header.period,
+            opened.header.stamp.is_some(),
             &opened.plain,
         )?;
         let mut envelopes = Vec::new();
@@ -133,13 +133,8 @@ impl<S: Storage> Client<S> {
                     None => (&car.plain[..], None),
                 };
             let stamp = opened.header.stamp.map(|stamp| stamp.after(number - first));
-            let header = Header {
-                extras: car.extras,
-                form: Form::Known { handle, number },
-                stamp,
-                period: car.period,
-                former_branch,
-            };
+            let header =
+                Header { extras: car.extras, form: Form::Known { handle, number }, stamp, former_branch };
             let key = match &opened.key {
                 OpenedWith::Ratchet(id, _) => {
                     self.leaf_of(conversation, *id, number)?.and_then(|leaf| leaf.key(header.branch()))

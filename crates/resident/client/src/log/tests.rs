@@ -288,3 +288,14 @@ fn among_many_crossing_lives_each_text_is_shown_once_and_below_its_ancestors() {
         });
     assert_eq!(Vec::from_iter(faults), []);
 }
+
+/// That is five billion pairs, or ten thousand for each of 500,000 residents. With no ratchet, equal words have one check.
+#[test]
+fn the_same_words_in_a_hundred_thousand_starts_are_as_many_messages() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let fingerprints = (0..100_000).map(|count| {
+        let stamp = Start::new(rng.random()).name_draft(count).stamp(count + 1, None, false);
+        crate::wire::encode(&stamp.fingerprint(count + 1, Check::default()))
+    });
+    assert_eq!(BTreeSet::from_iter(fingerprints).len(), 100_000);
+}

@@ -4,7 +4,7 @@
 //! stands in for the sender's key. A *number* is a message's place among its sender's, from 1.
 //! Radios know the usual forms as a [`harbor_bundle::cover::Cover`], and send those in fewer bits.
 
-use super::{Extras, Period, Stamp, put, take};
+use super::{Extras, Stamp, put, take};
 use crate::seal::{Branch, Print, Veil};
 use crate::{Card, Discard};
 
@@ -35,8 +35,6 @@ pub struct Header {
     pub form: Form,
     /// Of a message, or a train's first. Nothing says whether one follows, so [`Self::take`] leaves it.
     pub stamp: Option<Stamp>,
-    /// It comes before any stamp.
-    pub period: Option<Period>,
     pub former_branch: Option<[u8; 3]>,
 }
 
@@ -86,7 +84,7 @@ pub enum Sender {
 
 impl Header {
     pub fn new(extras: u8, form: Form) -> Self {
-        Self { extras, form, stamp: None, period: None, former_branch: None }
+        Self { extras, form, stamp: None, former_branch: None }
     }
 
     /// Only version 4 or an earlier one can have made it.
@@ -140,7 +138,6 @@ impl Header {
             }
             Form::KnownHandshake { to, handle } => put(&mut bytes, &(VERSION_2, LONG, to, handle)),
         }
-        bytes.extend(self.period.iter().flat_map(|period| period.0));
         bytes.extend(self.stamp.iter().flat_map(Stamp::encode));
         bytes
     }

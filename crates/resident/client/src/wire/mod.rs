@@ -1,4 +1,4 @@
-//! The bytes of a sealed envelope: a header, a period and a stamp in the clear, the tag, and then the ciphertext of any finer time
+//! The bytes of a sealed envelope: a header and a stamp in the clear, the tag, and then the ciphertext of the time
 //! of writing, some extras and a body. docs/internals/formats.md has the tables.
 
 mod aside;
@@ -31,7 +31,7 @@ pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;
 pub use stamp::{Check, Fingerprint, Mark, Name, Parent, Stamp};
 pub use train::{Car, MOST_CARS};
-pub use written::{Period, Written};
+pub use written::Written;
 
 use crate::{Discard, Stats};
 
@@ -66,7 +66,7 @@ pub fn check_parsers(bytes: &[u8]) {
         check(bytes, |bytes| Extras::take(flags, bytes), |extras| extras.encode(&mut Stats::default()));
     }
     for count in 1..5 {
-        check(bytes, |bytes| Car::split(count, 0, Some(Period([0; 2])), bytes), |cars| Car::join(cars));
+        check(bytes, |bytes| Car::split(count, 0, true, bytes), |cars| Car::join(cars));
     }
     check(bytes, take::<Handshake>, Handshake::encode);
     check(bytes, CallHeader::take_call, CallHeader::encode);

@@ -1,4 +1,4 @@
-//! What names a message, whatever seals it. It stands in the clear, as it chooses the key.
+//! What names a message, whatever seals it. It follows the header, in the clear, as it chooses the key.
 
 use harbor_bundle::cover;
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,7 @@ impl Stamp {
     }
 
     pub fn branch(self) -> Branch {
-        Branch(self.mark.0 ^ self.name().map_or(0, |name| (name.0 << (u16::BITS - NAME_BITS)) as u16))
+        Branch(self.mark.0 ^ self.name().map_or(0, |name| name.0 as u16))
     }
 
     /// A named draft may get another number in each life of its app. A bare one can't.
@@ -114,7 +114,7 @@ impl Stamp {
             Parent::Stated(Mark(mark)) => (2, Some(mark.to_be_bytes())),
         };
         let (mark, name) = ((IS_NAMED | self.mark.0).to_be_bytes(), (code << NAME_BITS | name).to_be_bytes());
-        [&mark, &name[2..], stated.as_slice().as_flattened()].concat()
+        [&mark, &name[1..], stated.as_slice().as_flattened()].concat()
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
@@ -123,7 +123,8 @@ impl Stamp {
         if word & IS_NAMED == 0 {
             return Ok(Self { mark, start: None });
         }
-        let bits = u32::from(u16::from_be_bytes(take(bytes)?));
+        let [high, middle, low] = take(bytes)?;
+        let bits = u32::from_be_bytes([0, high, middle, low]);
         let parent = match bits >> NAME_BITS {
             0 => Parent::Implied,
             1 => Parent::Unsaid,

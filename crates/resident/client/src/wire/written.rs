@@ -1,11 +1,11 @@
 //! When a message was written. A bundle's age says so roughly, but misses any time on a node that was
-//! down. So each gives a date, to be taken as late as the age allows.
+//! down. So the first bytes of the plaintext give a date, to be taken as late as the age allows.
+//! All of it is sealed, as beside the age it would give away the error of its sender's clock.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use serde::{Deserialize, Serialize};
 
 use super::{put, take};
 use crate::Discard;
@@ -40,19 +40,9 @@ pub enum Written {
     Unknown,
 }
 
-/// The part of a message's date that stands in the clear, so that a radio can say it once for a whole batch. It is no
-/// finer than a slot, and a bundle's age tells every node more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Period(pub [u8; 2]);
-
-impl Period {
-    pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
-        take(bytes)
-    }
-}
-
 impl Written {
     pub const SLOT: Duration = Duration::from_secs(SLOT_S);
+    pub const SLOT_BYTES: usize = 2;
 
     pub fn slot(unix: Instant) -> Self {
         let (slot, slots) = (seconds(unix) / SLOT_S, u64::from(SLOTS));
@@ -67,14 +57,13 @@ impl Written {
         Self::Whole(seconds(unix))
     }
 
-    /// Without its round.
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::new();
         match self {
-            Self::Slot(slot, _) => bytes.push(slot),
-            Self::Second(second, _) => {
+            Self::Slot(slot, round) => bytes.extend([slot].into_iter().chain(round)),
+            Self::Second(second, round) => {
                 let [_, high, middle, low] = second.to_be_bytes();
-                bytes.extend([SLOTS + high, middle, low])
+                bytes.extend([SLOTS + high, middle, low].into_iter().chain(round))
             }
             Self::Whole(second) => put(&mut bytes, &(WHOLE, second)),
             Self::Unknown => bytes.push(UNKNOWN),
@@ -82,29 +71,23 @@ impl Written {
         bytes
     }
 
-    /// A message's since version 5: its period, and the first bytes of its plaintext.
-    pub fn split(self) -> (Period, Vec<u8>) {
-        let round = if let Self::Slot(_, round) | Self::Second(_, round) = self { round } else { None };
-        let mut hidden = self.encode();
-        (Period([hidden.remove(0), round.unwrap_or(0)]), hidden)
-    }
-
-    pub fn join(Period([first, round]): Period, plain: &mut &[u8]) -> Result<Self, Discard> {
-        Self::take_after(first, Some(round), plain)
+    /// A message's, since version 5.
+    pub fn take_with_round(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        let mut written = Self::take(bytes)?;
+        if let Self::Slot(_, round) | Self::Second(_, round) = &mut written {
+            *round = Some(take(bytes)?);
+        }
+        Ok(written)
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
-        Self::take_after(take(bytes)?, None, bytes)
-    }
-
-    fn take_after(first: u8, round: Round, bytes: &mut &[u8]) -> Result<Self, Discard> {
-        Ok(match first {
-            slot @ ..SLOTS => Self::Slot(slot, round),
+        Ok(match take(bytes)? {
+            slot @ ..SLOTS => Self::Slot(slot, None),
             WHOLE => Self::Whole(take(bytes)?),
             UNKNOWN => Self::Unknown,
             high => Self::Second(
                 u32::from(high - SLOTS) << 16 | u32::from(u16::from_be_bytes(take(bytes)?)),
-                round,
+                None,
             ),
         })
     }
@@ -168,11 +151,8 @@ mod tests {
             let written = Instant::ZERO + Duration::from_secs(1_800_000_000) + span(1 << 22);
             let counted = span(72 * 3600);
             let truth = counted + span(most_missed_s);
-            let stamp = form(written);
-            if !matches!(stamp, Written::Slot(_, None) | Written::Second(_, None)) {
-                let (period, hidden) = stamp.split();
-                assert_eq!(Written::join(period, &mut &hidden[..]), Ok(stamp));
-            }
+            let bytes = form(written).encode();
+            let stamp = Written::take_with_round(&mut &bytes[..]).or(Written::take(&mut &bytes[..])).unwrap();
             let age = stamp.age(Some(written + truth), counted);
             assert!(
                 age <= truth + Duration::from_micros(1)

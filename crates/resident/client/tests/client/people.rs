@@ -169,7 +169,7 @@ fn each_move_is_signed_once_with_a_later_stamp() {
 #[test]
 fn a_contact_is_told_of_each_move_once() {
     let mut world = World::friends();
-    for (node, hint, first) in [(NodeId(700), Some(NodeId(700)), 28), (HOME, None, 30)] {
+    for (node, hint, first) in [(NodeId(700), Some(NodeId(700)), 29), (HOME, None, 31)] {
         world.move_to(A, Some(node));
         for overhead in [first, 23] {
             world.send(A, B, "here");

@@ -184,7 +184,7 @@ fn a_start_is_named_until_a_receipt_confirms_it_and_states_only_an_unconfirmed_p
         arrives.then(|| world.flush());
         overhead
     });
-    assert_eq!(overheads, [21, 23, 23, 25, 21]);
+    assert_eq!(overheads, [21, 24, 24, 26, 21]);
 }
 
 #[test]

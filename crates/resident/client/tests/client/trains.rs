@@ -112,14 +112,26 @@ fn radios_find_the_cover_of_each_usual_envelope() {
     let first_contact = world.take_one();
     world.hand(B, &train);
     let words = TEXTS.map(|text| harbor_client::Body::pack(Class::Normal, text.as_bytes()).packed().len());
+    let date = 2;
     let rests = [
-        (&texts[1], words[1]),
-        (&train, 2 + words.iter().sum::<usize>()),
-        (&first_contact, words[0]),
+        (&texts[1], date + words[1]),
+        (&train, 2 + date + words.iter().sum::<usize>()),
+        (&first_contact, date + words[0]),
         (&world.take_one(), 0),
     ];
     for (parcel, hidden) in rests {
         let (_, rest) = harbor_bundle::cover::Cover::of(&parcel.envelope).unwrap();
         assert_eq!(rest.len(), 16 + hidden);
     }
+}
+
+#[test]
+fn nothing_before_the_tag_depends_on_the_senders_clock() {
+    let [early, late] = [0, 3600].map(|wait_s| {
+        let mut world = World::friends();
+        world.wait(std::time::Duration::from_secs(wait_s));
+        let (texts, train) = three_texts(&mut world);
+        [&texts[0], &train].map(|it| harbor_bundle::cover::Cover::of(&it.envelope).unwrap().0)
+    });
+    assert_eq!(early, late);
 }
