@@ -33,8 +33,9 @@ fn many_busy_senders_share_a_channel_with_few_collisions() {
     for kind in [ModemKind::Ideal, ModemKind::Sx1262, ModemKind::MeshCore] {
         time(kind, 1, secs(900));
     }
-    // RNodes take 1,030 to 1,340 s, as the dice fall.
-    assert!((1..=16).filter(|&seed| time(ModemKind::RNode, seed, secs(1500)) <= secs(1200)).count() >= 3);
+    // RNodes take 1,030 to 1,340 s, as the dice fall, so one run would say little.
+    let times = Vec::from_iter((1..=32).map(|seed| time(ModemKind::RNode, seed, secs(1400))));
+    assert!(times.iter().sum::<std::time::Duration>() / 32 <= secs(1200), "{times:?}");
 }
 
 #[test]
