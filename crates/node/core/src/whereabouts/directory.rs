@@ -145,6 +145,11 @@ impl Directory {
         Some(older.and_then(|older| older.record))
     }
 
+    /// It forgets people or soon will, and stays so.
+    pub fn is_full(&self) -> bool {
+        self.residents.len() > MAX_ABSENT / 4 * 3
+    }
+
     pub fn get(&self, id: Sender) -> Option<&Resident> {
         self.residents.get(&id)
     }

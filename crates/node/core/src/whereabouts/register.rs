@@ -4,7 +4,7 @@
 //! moved. So a home and each heir that IP reaches keep their *registers* of its residents alike. A home that has lost its
 //! disk, or has been dark, thereby learns where its people are. A window's bytes are scarce, so nothing is said across one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,7 +41,9 @@ pub struct Register {
     narrowed: (Option<u8>, Option<Instant>),
     /// This node's heirs, and the homes whose heir it is, while IP reaches them.
     peers: BTreeMap<NodeId, Peer<Name>>,
-    /// The first of theirs.
+    /// Since this node started. It compares with an heir that is full only the first time, in case it has lost its disk.
+    has_met: BTreeSet<NodeId>,
+    /// The first of the peers'.
     deadline: Option<Instant>,
 }
 
@@ -85,7 +87,8 @@ impl<D> Table<Name> for Shared<'_, '_, D> {
 
     fn value(&mut self, name: Name) -> Option<Bytes> {
         if name == SUM {
-            return Some(self.sum());
+            // Each comparison would bring back all that a full directory has forgotten.
+            return (!self.cx.directory.is_full()).then(|| self.sum());
         }
         let known @ Resident { home, note, .. } = self.cx.directory.get(Sender(name))?;
         let note = note.as_ref().map(|note| (note.at, note.stamp_ms));
@@ -154,12 +157,20 @@ impl Whereabouts {
             return;
         }
         let heard = self.register.peer(cx, from).handle(cx.now, message, &Shared { cx, homes });
-        for (id, row) in heard.rows.into_iter().filter_map(|(name, row)| Some((Sender(name), row?))) {
+        for (id, row) in heard.rows.into_iter().map(|(name, row)| (Sender(name), row)) {
             if id.0 == SUM {
-                (row != Shared { cx, homes }.sum()).then(|| self.register.peer(cx, from).meet());
+                let differs = match row {
+                    Some(sum) => !cx.directory.is_full() && sum != Shared { cx, homes }.sum(),
+                    None => homes.contains(&Some(cx.me)) && !self.register.has_met.contains(&from),
+                };
+                self.register.has_met.insert(from);
+                differs.then(|| self.register.peer(cx, from).meet());
                 continue;
             }
-            let row = postcard::from_bytes::<Row>(&row).ok().filter(|row| homes.contains(&Some(row.home)));
+            let has_room =
+                |row: &Row| row.home == cx.me || !cx.directory.is_full() || cx.directory.get(id).is_some();
+            let row = row.and_then(|row| postcard::from_bytes::<Row>(&row).ok());
+            let row = row.filter(|row| homes.contains(&Some(row.home)) && has_room(row));
             let Some(Row { home, note, still_holds }) = row else { continue };
             if cx.directory.introduce(cx.custody.store_mut(), id, home) {
                 let mailbox = id.mailbox(home);

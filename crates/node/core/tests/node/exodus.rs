@@ -43,10 +43,11 @@ fn a_flap_costs_little_and_mail_finds_everybody() {
             rig.link_bytes
         })
     };
-    rig.run_s(120);
-    let before = bytes_of_flaps(&mut rig);
     evacuate(&mut rig, count, |number| [number % (nodes - 5), nodes - 1 - number / nodes % 5]);
-    let after = bytes_of_flaps(&mut rig);
+    // News of routes and health depends on the time.
+    let mut empty = Rig::new(rig.plan.region.clone());
+    empty.run_ms((rig.now - empty.now).as_millis() as u64);
+    let [before, after] = [&mut empty, &mut rig].map(bytes_of_flaps);
     println!("all links carry {before:?} B in each flap with no evacuees, and {after:?} B with them");
     assert!((0..2).all(|flap| after[flap] < before[flap] + 100_000));
 

@@ -666,3 +666,17 @@ fn a_waiting_call_of_version_3_is_one_call_however_often_its_folder_is_put_back(
         assert_eq!(shown(&world, DAY).len(), 1);
     }
 }
+
+#[test]
+fn a_desks_reply_sets_out_for_the_shelter_that_its_caller_wrote_from() {
+    let (mut world, shelter) = (county(Outlook::Fast), NodeId(3));
+    world.move_to(A, Some(shelter));
+    world.take_air();
+    let call = press(&mut world, draft(1, "help"));
+    world.hand(DAY, &call);
+    world.take_air();
+    let id = shown(&world, DAY)[0].call;
+    world.apps[DAY].reply(world.now, id, MessageId(9), draft(9, "stay").words).unwrap();
+    world.pump(DAY);
+    assert_eq!(world.take_one().seen_at, Some(shelter));
+}
