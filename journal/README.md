@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 - [custody](custody.md): Never letting go of the last copy
 - [mirror](mirror.md): A second disk for every saved text
+- [holders](holders.md): Who sends a text on when the node ahead dies
 - [custody-audit](custody-audit.md): Checking custody itself in the fault simulator
 - [store](store.md): A log of our own against an embedded database
 - [memory](memory.md): Giving memory back after a storm
