@@ -1,4 +1,4 @@
-"""Both copies of Ben's text are lost with their gateways, and his next comes. He is then restored from an earlier backup, and writes again. The
+"""All copies of Ben's text are lost with their gateways, and his next comes. He is then restored from an earlier backup, and writes again. The
 first never comes, so its gap must be missing four days later. Needs libfaketime. (CONTROL: he never comes back.)"""
 
 import os
@@ -39,19 +39,21 @@ def stop(*children):
         child.kill(), child.wait()
 
 
-region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
+# The pier is the quay's mirror, as only fiber reaches the hill.
+gateways = gateway("quay", 0), gateway("hill", 1), gateway("pier", 2, x_km=0.1)
+region(*gateways, link("quay", "pier"), link("quay", "hill").replace("wifi", "fiber"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
 app("ana", "add", ben), app("ben", "add", ana)
 # An app takes any gateway while its own is starting, and her mail would then wait at the hill.
 quay, running = node("quay"), page("ana", 0)
 assert until(lambda: (status := node_status(0)) and status["node"]["attached_apps"], 60)
-hill = node("hill")
-assert until(lambda: node_status(1), 60)
+pier, hill = node("pier"), node("hill")
+assert until(lambda: node_status(1) and node_status(2), 60)
 assert send("ben", "ana", "Hello", "delivered", 60)
 stop(running)
 app("ben", "backup", "backup", input=PASSPHRASE)
 leave_at_quay("Take the north road")
-stop(quay), shutil.rmtree("cove/nodes/quay/data")
+stop(quay, pier), shutil.rmtree("cove/nodes/quay/data")
 quay = node("quay")
 leave_at_quay("I am at the school")
 stop(hill)

@@ -51,7 +51,7 @@ pub(crate) struct Entry {
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
     pub withheld: Micros,
-    /// It was refused as a draft that an untold restore had brought back.
+    /// It was refused, before or after an untold restore brought it back as a draft.
     pub may_have_gone: bool,
     pub memory: Memory,
 }

@@ -34,8 +34,10 @@ impl SenderRules {
             Answer::Refused(_) | Answer::Delivered | Answer::Overdue(_) | Answer::Withheld => None,
         };
         let memory = entry.memory;
-        // Its app can't know that the life which it has forgotten sent this draft.
-        entry.may_have_gone |= matches!(answer, Answer::Refused(_)) && self.is_untold && memory.may_withhold;
+        // Its app can't know that the life which it has forgotten sent this draft, or was refused it.
+        entry.may_have_gone |= (matches!(answer, Answer::Refused(_)) || entry.is_refused())
+            && self.is_untold
+            && memory.may_withhold;
         let known_pos = if self.is_untold { memory.pos } else { entry.pos };
         let has_moved = known_pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [

@@ -139,6 +139,20 @@ fn a_draft_that_has_gone_is_refused_only_by_an_app_that_has_forgotten_that_unawa
 }
 
 #[test]
+fn a_refused_draft_goes_only_from_an_app_that_has_forgotten_that_unawares() {
+    let refused = What::Refused { id: MessageId::Number(5), reason: Reason::Overload, retry_after: None };
+    let play = |refused_s, untold| {
+        let sent =
+            restored(ANA, 150.0).after(140.0, send(5, Class::Bulk, 100)).with(refused_s, refused.clone());
+        let play = sent.with(201.0, accepted(5, 4)).with(202.0, shown(5, 4)).with(203.0, delivered(5));
+        Play { options: Options { untold, ..Options::default() }, ..play }
+    };
+    play(160.0, vec![ANA]).holds();
+    play(160.0, vec![]).breaks(Fault::RefusedYetCarried);
+    play(145.0, vec![ANA]).breaks(Fault::RefusedYetCarried);
+}
+
+#[test]
 fn a_notice_excuses_no_gap_that_is_missing_early() {
     // Of three messages one is lost, and its gap at this position is given up.
     let play = |sent_s: [f64; 3], showings: [(u64, u64); 2], (lost, gap): (u64, u64), missing_s| {
