@@ -500,7 +500,8 @@ impl Town {
                 return positions
                     .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Vacant(it)))));
             }
-            Event::Above { from, mut positions, pos } => {
+            Event::Above { from, mut positions, below } => {
+                let pos = below[0].start;
                 return positions
                     .try_for_each(|new| place(from, new).map(|it| add(Sight::Other(What::Above(it, pos)))));
             }

@@ -158,11 +158,12 @@ pub enum Event {
         from: ResidentKey,
         pos: u64,
     },
-    /// These lines now stand directly above `pos`. They are new, or have proved to be older than it. It takes a restore.
+    /// These lines now stand directly above others. They are new, or have proved to be older. It takes a restore.
     Above {
         from: ResidentKey,
         positions: Range<u64>,
-        pos: u64,
+        /// From the nearest, and never empty. The further ones serve if the resident has cleared that.
+        below: Vec<Range<u64>>,
     },
     /// Some mail has come since a restore that did not open. It is said once for each restore, and may be of a forgery.
     Unopened,

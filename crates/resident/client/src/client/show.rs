@@ -187,7 +187,7 @@ impl<S: Storage> Client<S> {
                 self.tell_of_discarded_among(conversation, positions)?;
             }
             Change::Divider(pos) => self.events.push(Event::Forked { from, pos }),
-            Change::Above(positions, pos) => self.events.push(Event::Above { from, positions, pos }),
+            Change::Above(positions, below) => self.events.push(Event::Above { from, positions, below }),
             Change::Vacant(positions) => self.events.push(Event::Vacant { from, positions }),
             Change::Shown(_) => {}
         }

@@ -114,9 +114,7 @@ impl Log {
         let (upper, lower): (Vec<_>, Vec<_>) = (0..=last).partition(rises);
         let [upper, lower] =
             [upper, lower].map(|part| Vec::from_iter(part.iter().flat_map(|&it| blocks[it]).copied()));
-        if let Some(below) = lower.iter().find_map(|line| line.pos) {
-            changes.extend(upper.iter().filter_map(Line::positions).map(|it| Change::Above(it, below)));
-        }
+        changes.extend(upper.iter().filter_map(|line| Change::above(line.positions()?, &lower)));
         self.lines.splice(top..=*span.end(), upper.into_iter().chain(lower));
         true
     }

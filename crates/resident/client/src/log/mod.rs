@@ -63,10 +63,17 @@ pub enum Change {
     Shown(u64),
     Gap(Range<u64>),
     Divider(u64),
-    /// These now stand directly above this position.
-    Above(Range<u64>, u64),
+    /// These now stand directly above the first of those, which are in the order of the screen.
+    Above(Range<u64>, Vec<Range<u64>>),
     /// The messages of this gap are elsewhere on the screen, or this divider parts nothing.
     Vacant(Range<u64>),
+}
+
+impl Change {
+    fn above(positions: Range<u64>, lines: &[Line]) -> Option<Self> {
+        let below = Vec::from_iter(lines.iter().filter_map(Line::positions).take(APART + STARTS_APART));
+        (!below.is_empty()).then_some(Self::Above(positions, below))
+    }
 }
 
 impl Log {
@@ -185,8 +192,7 @@ impl Log {
                 What::Gap(_) => Change::Gap(positions.clone()),
                 What::Divider => Change::Divider(positions.start),
             });
-            let below = self.lines[index..].iter().find_map(|line| line.pos);
-            changes.extend(below.map(|pos| Change::Above(positions, pos)));
+            changes.extend(Change::above(positions, &self.lines[index..]));
         }
         self.lines.insert(index, line);
     }

@@ -155,7 +155,7 @@ impl Reader {
                 Change::Gap(positions) => self.screen.extend(positions.map(|pos| (pos, Row::Gap))),
                 Change::Divider(pos) => self.screen.push((pos, Row::Divider)),
                 Change::Above(positions, below) => {
-                    let row = row_at(&self.screen, below).unwrap();
+                    let row = row_at(&self.screen, below[0].start).unwrap();
                     let lifted =
                         Vec::from_iter(self.screen.extract_if(row + 1.., |it| positions.contains(&it.0)));
                     assert!(lifted.iter().map(|it| it.0).eq(positions));

@@ -426,7 +426,8 @@ impl World {
         let mut order = Vec::new();
         for event in self.history(who) {
             let (positions, text) = match event {
-                Event::Above { from, positions, pos } if is_theirs(from) => {
+                Event::Above { from, positions, below } if is_theirs(from) => {
+                    let pos = &below[0].start;
                     let row = order
                         .iter()
                         .position(|&index| index + 1 == *pos as usize)

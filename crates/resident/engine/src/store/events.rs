@@ -89,7 +89,7 @@ impl Store {
                 self.explain_gap(from, positions.clone(), State::Vacant, revisions)
             }
             Event::Forked { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Restored).map(drop),
-            Event::Above { from, positions, pos } => self.lift(from, positions.clone(), *pos, revisions),
+            Event::Above { from, positions, below } => self.lift(from, positions.clone(), below, revisions),
             Event::Unopened => {
                 revisions.take();
                 self.run("REPLACE INTO memo VALUES (?, 'yes')", [UNOPENED_MEMO])

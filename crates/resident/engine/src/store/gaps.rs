@@ -14,22 +14,24 @@ use crate::api::State;
 const SHORT_GAP: u64 = 16;
 
 impl Store {
-    /// Puts the lines at these positions directly above the one at `pos`.
+    /// Puts the lines at these positions directly above the first of `below` that the resident has not cleared.
     pub(super) fn lift(
         &self,
         from: &ResidentKey,
         positions: Range<u64>,
-        pos: u64,
+        below: &[Range<u64>],
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
-        self.cut_gap(from, pos, revisions)?;
         self.cut_out_gap(from, &positions, revisions)?;
-        // If the resident has cleared that line, these stay where they are.
-        let Some(below) = self.lines_at(from, pos..pos + 1)?.pop() else { return Ok(()) };
-        self.lines_at(from, positions)?.into_iter().try_for_each(|id| {
-            self.run("UPDATE message SET revision = ? WHERE id = ?", (revisions.take(), id))?;
-            self.put_above(from, id, below)
-        })
+        for stretch in below {
+            self.cut_gap(from, stretch.start, revisions)?;
+            let Some(&next) = self.lines_at(from, stretch.clone())?.first() else { continue };
+            return self.lines_at(from, positions)?.into_iter().try_for_each(|id| {
+                self.run("UPDATE message SET revision = ? WHERE id = ?", (revisions.take(), id))?;
+                self.put_above(from, id, next)
+            });
+        }
+        Ok(())
     }
 
     fn lines_at(&self, from: &ResidentKey, positions: Range<u64>) -> rusqlite::Result<Vec<i64>> {
@@ -196,7 +198,8 @@ mod tests {
             let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
             Event::Shown { from, pos, body, age: Duration::ZERO }
         };
-        let above = |positions, pos| Event::Above { from, positions, pos };
+        let above =
+            |positions, pos| Event::Above { from, positions, below: std::iter::once(pos..pos + 1).collect() };
         let gap = |positions| Event::Pending { from, positions };
         for events in [
             vec![gap(1..21), shown(21)],
@@ -216,27 +219,49 @@ mod tests {
         Ok(())
     }
 
+    fn shown(from: ResidentKey, pos: u64) -> Event {
+        let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
+        Event::Shown { from, pos, body, age: Duration::ZERO }
+    }
+
     #[test]
     fn lines_that_prove_to_be_older_move_up_and_count_as_changed() -> Result<(), StorageError> {
         let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
         let from = ResidentKey([1; 32]);
-        let shown = |pos: u64| {
-            let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
-            Event::Shown { from, pos, body, age: Duration::ZERO }
-        };
+        let shown = |pos| shown(from, pos);
         let gap = Event::Pending { from, positions: 4..44 };
         store.commit(
             Writes::new(),
             &[shown(1), shown(2), Event::Forked { from, pos: 3 }, gap, shown(44), shown(45)],
         )?;
         let seen = store.changes(None, 0)?.last().map_or(0, |line| line.revision);
-        let moves =
-            [Event::Above { from, positions: 24..46, pos: 2 }, Event::Vacant { from, positions: 3..4 }];
+        let moves = [
+            Event::Above { from, positions: 24..46, below: vec![2..3, 4..24] },
+            Event::Vacant { from, positions: 3..4 },
+        ];
         store.commit(Writes::new(), &moves)?;
         let lines = store.messages(&from, None, 100)?.into_iter().filter(|line| line.state != State::Vacant);
         let lines = Vec::from_iter(lines.map(|line| line.text.unwrap_or(format!("{}?", line.count))));
         assert_eq!(lines, ["1", "20?", "44", "45", "2", "20?"]);
         assert!(store.changes(None, seen)?.into_iter().filter_map(|line| line.text).eq(["44", "45"]));
+        Ok(())
+    }
+
+    #[test]
+    fn late_texts_keep_their_order_although_the_lines_around_them_were_cleared() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        let shown = |pos| shown(from, pos);
+        let gap = [Event::Pending { from, positions: 2..4 }, Event::Missing { from, positions: 2..4 }];
+        for events in [&[shown(1)][..], &gap, &[shown(4)]] {
+            store.commit(Writes::new(), events)?;
+        }
+        (0..2).try_for_each(|_| store.clear(&from, i64::MAX, false))?;
+        assert!(store.messages(&from, None, 100)?.is_empty());
+        let above = Event::Above { from, positions: 6..7, below: vec![4..5, 5..6] };
+        store.commit(Writes::new(), &[shown(5), shown(3), shown(2), shown(6), above])?;
+        let texts = store.messages(&from, None, 100)?.into_iter().filter_map(|line| line.text);
+        assert_eq!(Vec::from_iter(texts), ["2", "3", "6", "5"]);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ const IS_SETTLED: &str = "state NOT IN ('waiting', 'saved', 'pending') AND NOT i
     AND NOT (state = 'expired' AND overdue IS NOT NULL)
     AND NOT (state = 'delivered' AND call IS NOT NULL AND call ->> 'stage' != 'closed' AND at_ms > ?4)
     AND NOT (?3 AND is_emergency AND state = 'received')";
+const IS_GAP: &str = "pos IS NOT NULL AND state IN ('missing', 'elsewhere')";
 
 impl Store {
     /// Lines above those in sight count as read too, unless they are emergencies.
@@ -68,11 +69,20 @@ impl Store {
         })
     }
 
+    /// A gap stays as a vacant row with no time, to hold the place of a message that comes after all.
     pub fn clear(&self, key: &ResidentKey, revision: i64, keeps_log: bool) -> rusqlite::Result<()> {
         let key = hex::encode(key.0);
         self.revise(|revisions| {
-            let sql = format!("DELETE FROM message WHERE contact = ? AND revision <= ? AND {IS_SETTLED}");
+            let sql = format!(
+                "DELETE FROM message WHERE contact = ? AND revision <= ? AND {IS_SETTLED}
+                    AND NOT ({IS_GAP}) AND NOT (state = 'vacant' AND at_ms = 0)"
+            );
             self.run(&sql, (&key, revision, keeps_log, self.open_since_ms()))?;
+            let sql = format!(
+                "UPDATE message SET state = 'vacant', overdue = NULL, at_ms = 0, written_at_ms = 0
+                WHERE contact = ? AND revision <= ? AND {IS_GAP}"
+            );
+            self.run(&sql, (&key, revision))?;
             self.run("UPDATE contact SET cleared = ? WHERE key = ?", (revisions.take(), &key))
         })
     }
