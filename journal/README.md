@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/log](checks/log.md): What a model found in restores and in upgraded conversations, and its rulings on the checkers
 - [checks/calls](checks/calls.md): How a model tore calls in two, and its rulings on the changed tests
 - [checks/visits-alerts-clocks](checks/visits-alerts-clocks.md): What a model found in visits, alerts, overdue texts and blocks
+- [checks/apps-second](checks/apps-second.md): A model's second look at the apps, and why two savings of bytes were undone
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
