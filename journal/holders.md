@@ -14,7 +14,7 @@ In `nights` most stranded texts were on radio relays, which have no mirror. Earl
 | `busy-gateway`, to 3,000 s | The burst's texts, p99 | 19,585 s | 2,239 s, or 1.01 times its control's | 1.2 times |
 | `lost-gateways` and `lost-radios` | Saved and never shown | 6,200 in the first | 0 in both | 0 |
 | `nights`, to 5,000 s | The burst's texts, p99 | 12,434 s | **Over 5,000 s.** The p90 is 3,397 s | Twice its control's |
-| `real-storm` | `reach_normal_p99_s` | 10,784 to 15,097 s | **12,428 s** | 3,300 s |
+| `real-storm` | `reach_normal_p99_s` | 10,784 to 15,097 s | **12,428 s, and 3,456 s on seed 7002** | 3,300 s |
 
 `storm-crashes` was played only on seed 801, with third copies and no shadows. Its emergencies' p99 was 11.1 s, against a target of 15. **333 messages were unshown** when it ended at 1,200 s, against a target of 0.
 
@@ -33,6 +33,7 @@ Most of the rest were written in two districts where a gateway died after both o
 | change | story | figure | without | with |
 | --- | --- | --- | --- | --- |
 | The mirror | `busy-gateway` 801 | The burst's p99, where the control has 1,978 s | 19,585 s | 2,247 s |
+| Third copies and all of this page, with other changes | `real-storm` 801 | `reach_normal_p99_s` | 6,646 s | 3,241 s |
 | Shadows and manifests | `nights` 801 | The burst's p90 | 5,156 s | 2,828 s |
 | | | Its texts over 3,700 s | 3,904 | 2,853 |
 | | | Its p50 | 1,438 s | 1,596 s |
