@@ -30,6 +30,8 @@ const COMPLAINT_PRICE: f64 = 0.2;
 const SUSPECT_PRICE: f64 = 0.6;
 /// The factor by which a twin must be cheaper to send to a node in place of that node's own twin.
 const SCATTER_FACTOR: f64 = 3.0;
+/// A channel of no more modems than this runs out of duty long before it runs out of time.
+const TRUNK_MODEMS: usize = 6;
 
 impl Search<'_> {
     pub(super) fn transmit(&mut self, from: PortId, layout: &Layout, label: Label) {
@@ -70,6 +72,8 @@ impl Search<'_> {
             travel_s: label.travel_s + hop_s as f32,
             backlog_s: label.backlog_s.max(quote.wait_s as f32),
             metered_hops: label.metered_hops.saturating_add(1),
+            has_trunk: label.has_trunk
+                || self.class.tier == Tier::Texts && layout.spec.members.len() <= TRUNK_MODEMS,
             word: None,
             ..label
         };

@@ -54,6 +54,8 @@ pub struct Step {
     pub metered_hops: u8,
     /// The unmetered hops before the first of those.
     pub(crate) first_links: u8,
+    /// It is a text's way, and crosses a channel of only a few modems.
+    pub(crate) has_trunk: bool,
 }
 
 /// Journeys that share a search.
@@ -103,6 +105,7 @@ struct Label {
     has_window: bool,
     counts_on_fiber: bool,
     is_ailed: bool,
+    has_trunk: bool,
     /// What a neighbour says of the fiber that it has taken since its last metered hop.
     word: Option<State>,
 }
@@ -167,8 +170,8 @@ impl Tree {
         let label = self.label(target)?;
         let [wait, backlog] = [label.travel_s + label.backlog_s, label.backlog_s]
             .map(|span_s| Duration::from_millis((1000.0 * span_s) as u64));
-        let Label { first: hop, is_blocked, metered_hops, first_links, has_window, .. } = label;
-        Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links })
+        let Label { first: hop, is_blocked, metered_hops, first_links, has_window, has_trunk, .. } = label;
+        Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links, has_trunk })
     }
 
     /// Whether even the best way there leads through a node whose disk is failing.

@@ -91,3 +91,17 @@ fn where_nodes_disagree_on_faults_every_bundle_comes_to_rest() {
     }
     assert!(stops > 0, "no two nodes ever disagreed");
 }
+
+/// Nodes 1 to 10 are a ring of trunks. Node 0 does not know that hours of texts wait between 1 and 2.
+#[test]
+fn a_text_has_the_hops_to_go_far_round_a_trunk_that_it_finds_spent() {
+    let trunks = (0..=10).map(|node| channel(&[node, node % 10 + 1]));
+    let mut net = Net::with_channels(Vec::new(), trunks.collect());
+    net.deaf = (0..=10).collect();
+    (0..60).for_each(|_| net.queue(1, 2, Lane::Text, 8000));
+    net.run(2.5);
+    let text = Journey { target: NodeId(2), lane: Lane::Text, sealed_bytes: 100 };
+    let (_, left) = net.routers[0].route_within(net.now, text, Budget::FULL).unwrap();
+    let (step, _) = net.routers[1].route_within(net.now, text, left).unwrap();
+    assert_eq!(step.metered_hops, 9);
+}
