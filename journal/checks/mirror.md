@@ -49,7 +49,7 @@ A cancelled text was not shown after a restart of its gateway. A mirror that had
 | A second folder that was deleted was not missed until the next write | Fixed |
 | The Direwolf test hung if `TMPDIR` was longer than `/tmp` | Fixed |
 | Mail that has made a hop gets no new second copy when its origin's disk is lost | Fixed later. Its keeper can't tell, so it mirrors all waiting mail, behind what has no other copy |
-| A live backup of a lone node's whole folder, copied back after a kill, cuts both logs short | Open |
+| A live backup of a lone node's whole folder, copied back after a kill, cuts both logs short | [Fixed](../bugs/whole_backup_over_killed_node.md) |
 
 A mirror that is being revoked keeps its copies until its ward takes the plan up. A ward that was wiped in those seconds lost its mail, as both disks were then gone.
 A file for a destroyed home waited up to 2.6 hours for its repair, though IP reached the heir.

@@ -4,6 +4,7 @@
 //! altered bundle arrives, that no age errs high, and that custody follows the receiver's disk.
 
 mod airtime;
+mod beat;
 mod contacts;
 mod custody;
 mod delivery;

@@ -48,6 +48,7 @@ impl Scheme for Bursts {
             shares_turn: Some(Priority::Emergency),
             miss_allowance: 2,
             round_stretch: ROUND_STRETCH,
+            can_keep_beat: false,
         }
     }
 

@@ -47,6 +47,8 @@ pub(super) struct Traits {
     pub miss_allowance: u32,
     /// A round's slots are this many times as long as others, so it takes as many times the crowd to be worth one.
     pub round_stretch: u32,
+    /// It tells of frames that it can't read, and a grant that would be late can be taken back.
+    pub can_keep_beat: bool,
 }
 
 pub(super) trait Scheme: Sync {
