@@ -19,12 +19,14 @@ use crate::post::Address;
 pub struct Release {
     sender: [u8; 8],
     id: BundleId,
+    /// A key may name a different home at each node, so what one home has passed on, no other does.
+    is_from_home: bool,
 }
 
 /// Tells the node that the sender came here from, and their home.
 pub fn pass_back<D: Disk>(cx: &mut Context<D>, sender: Sender, id: BundleId) {
     let Some(known) = cx.directory.get(sender).filter(|known| known.note.is_some()) else { return };
-    let (home, release) = (known.home, Release { sender: sender.0, id });
+    let (home, release) = (known.home, Release { sender: sender.0, id, is_from_home: false });
     for node in known.previous.filter(|&node| node != cx.me && node != home).into_iter().chain([home]) {
         match node == cx.me {
             true => _ = cx.changes.releases.insert(release),
@@ -58,6 +60,7 @@ impl Trails {
 
     pub fn pass_on<D>(&self, cx: &mut Context<D>) {
         while let Some(release) = cx.changes.releases.pop_first() {
+            let release = Release { is_from_home: true, ..release };
             for &node in self.0.get(&Sender(release.sender)).into_iter().flatten() {
                 Address::of(node).send(cx, |to| Message::Release(to, release));
             }
@@ -78,7 +81,7 @@ impl Release {
             cx.tally.count("released_from_afar");
             cx.custody.discard(key);
             pass_back(cx, sender, self.id);
-        } else if cx.directory.get(sender).is_some_and(|known| known.home == cx.me) {
+        } else if !self.is_from_home && cx.directory.get(sender).is_some_and(|known| known.home == cx.me) {
             cx.changes.releases.insert(self);
         }
     }

@@ -3,7 +3,7 @@
 use harbor_bundle::app::{Foresight, ReceiptPrint, ToNode};
 use harbor_bundle::{Envelope, Kind};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, key_number};
 
 #[test]
 fn a_foreseen_receipt_releases_what_it_covers_and_still_reaches_its_app() {
@@ -36,4 +36,25 @@ fn a_foreseen_receipt_releases_what_it_covers_and_still_reaches_its_app() {
     rig.attach(ana, 0);
     rig.run_s(1);
     assert_eq!(rig.apps[ana].copies_of(&receipt), 1);
+}
+
+#[test]
+fn a_key_that_names_two_homes_sets_no_release_circling() {
+    let mut rig = Rig::line(&[64; 2]);
+    let [first, second] = [0, 1].map(|home| rig.absent_resident(key_number(7), home));
+    for (app, node) in [(first, 1), (second, 0), (second, 1)] {
+        rig.attach(app, node);
+        rig.run_s(1);
+    }
+    let again = rig.absent_resident(key_number(7), 0);
+    rig.attach(again, 0);
+    let bytes_of_a_minute = |rig: &mut Rig| {
+        rig.link_bytes = 0;
+        rig.run_s(60);
+        rig.link_bytes
+    };
+    let (idle, text) = (bytes_of_a_minute(&mut rig), rig.seal(second, first, Kind::Normal, 20));
+    rig.release(second, text.id());
+    let after = bytes_of_a_minute(&mut rig);
+    assert!(after < idle + 10_000, "{after} B, and {idle} B before");
 }
