@@ -4,6 +4,7 @@ use harbor_bundle::Class;
 use harbor_region::NodeId;
 use harbor_scenario::{Action, ResidentId, StartDisk};
 
+use crate::fairness::delivered_s;
 use crate::story::*;
 
 const CROWD: u32 = 1500;
@@ -66,4 +67,34 @@ fn a_wiped_home_learns_from_its_heir_where_its_people_are() {
     story.at(410, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
     story.send_as(Class::Emergency, 440, [ANN, BOB], 60);
     story.play(HOUR_S, &LIMITS);
+}
+
+/// By IP an emergency costs its sender nothing, so only the keeper can hold its spares to a share of the air.
+#[test]
+fn a_flood_of_emergencies_for_an_absent_resident_leaves_the_air_to_others() {
+    let mut story = crowded_town();
+    story.crowd.extend([0].into_iter().chain([1; 900]));
+    let absent = ResidentId(3 + CROWD);
+    story.at(100, Action::Move { resident: absent, node: None });
+    (0..900).for_each(|n| _ = story.send_as(Class::Emergency, 700, [ResidentId(4 + CROWD + n), absent], 190));
+    let call = story.send_as(Class::Emergency, 1200, [BOB, ResidentId(3)], 60);
+    let text = story.send(1200, [ANN, ResidentId(4)], 60);
+    let outcome = story.play(2 * HOUR_S, &[]);
+    assert!(delivered_s(&outcome, call) < 1230 && delivered_s(&outcome, text) < 1800);
+    assert!((1..250).contains(&outcome.summary.counts["searched"]));
+}
+
+/// For an hour, keys move between two shelters faster than the air can tell of them.
+#[test]
+fn a_flood_of_moves_starves_no_newcomers_note() {
+    let mut story = town(0);
+    story.crowd = vec![0; CROWD as usize + 8];
+    for (round, n) in (0..12).flat_map(|round| (0..CROWD).map(move |n| (round, n))) {
+        story.go(u64::from(100 + round * 300 + n / 5), ResidentId(3 + n), SHELTER + ((round + n) % 2) as u16);
+    }
+    for newcomer in (3 + CROWD..).take(8).map(ResidentId) {
+        story.go(1000, newcomer, SHELTER);
+        story.send(1100, [ANN, newcomer], 60);
+    }
+    story.play(3700, &["unshown=0"]);
 }

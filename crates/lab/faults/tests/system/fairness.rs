@@ -19,7 +19,7 @@ fn one_hop(crowd: usize) -> Story {
 
 const HOG: ResidentId = ResidentId(3);
 
-fn delivered_s(outcome: &Outcome, id: MessageId) -> u64 {
+pub fn delivered_s(outcome: &Outcome, id: MessageId) -> u64 {
     let delivered = What::Delivered { id };
     outcome.history.iter().find(|event| event.what == delivered).map_or(u64::MAX, |event| event.at.as_secs())
 }

@@ -23,9 +23,19 @@ const MOST_SHELTERS: usize = 6;
 /// Ten times the emergencies of a whole evacuation. Any more wait for their notes.
 const MOST_SEARCHES: usize = 2048;
 
-/// The shelters that each emergency has been copied to, and when that is forgotten.
+/// An emergency that came by IP has paid for no air, so spares have a share of their own: 4 bytes a second.
+const EACH_BYTE: Duration = Duration::from_millis(250);
+/// They may run so far ahead of that. One that its origin has deferred may be part of a flood, and gets only half.
+const BURST_BYTES: u32 = 32 << 10;
+const OVERHEAD_BYTES: u32 = 12;
+
 #[derive(Default)]
-pub struct Searches(FxHashMap<(Mailbox, Fingerprint), (Vec<NodeId>, Instant)>);
+pub struct Searches {
+    /// The shelters that each emergency has been copied to, and when that is forgotten.
+    made: FxHashMap<(Mailbox, Fingerprint), (Vec<NodeId>, Instant)>,
+    /// When the spares so far will have been paid for.
+    paid: Instant,
+}
 
 impl Searches {
     /// Call it whenever a bundle that is bound for this node is dealt with, since this node may have heard of more shelters.
@@ -39,24 +49,30 @@ impl Searches {
             return;
         }
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
-        self.0.retain(|_, (_, until)| cx.now < *until);
+        self.made.retain(|_, (_, until)| cx.now < *until);
         // A call moves on to another desk by itself.
         let is_sought = bundle.envelope.kind == Kind::Emergency && Call::of(&bundle.envelope).is_none();
-        if !is_sought || self.0.len() >= MOST_SEARCHES {
+        if !is_sought || self.made.len() >= MOST_SEARCHES {
             return;
         }
-        let (searched, _) =
-            self.0.entry((entry.to, entry.fingerprint)).or_insert((Vec::new(), cx.now + SEARCH_TIME));
+        let name = (entry.to, entry.fingerprint);
+        let (mut searched, until) = self.made.remove(&name).unwrap_or((Vec::new(), cx.now + SEARCH_TIME));
+        let bytes = bundle.envelope.sealed.len() as u32 + OVERHEAD_BYTES;
+        let burst_bytes = if entry.deferral.duration() > bundle.age { BURST_BYTES / 2 } else { BURST_BYTES };
         for shelter in shelters {
+            let paid = (!cx.routes.reaches(shelter)).then(|| self.paid.max(cx.now) + EACH_BYTE * bytes);
             if searched.len() < MOST_SHELTERS
                 && !searched.contains(&shelter)
+                && paid.is_none_or(|paid| paid - cx.now <= EACH_BYTE * burst_bytes)
                 && cx.routes.has_route(cx.now, shelter)
                 && send_spare(cx, &bundle, shelter)
             {
                 cx.tally.count("searched");
                 searched.push(shelter);
+                self.paid = paid.unwrap_or(self.paid);
             }
         }
+        self.made.extend((!searched.is_empty()).then_some((name, (searched, until))));
     }
 }
 

@@ -68,6 +68,8 @@ enum Rank {
 
 pub struct Announcements {
     unsent: BTreeSet<(Rank, Audience, Sender)>,
+    /// Where each backlog's last batch ended. If all began at the lowest key, a flood of keys would starve the highest.
+    cursors: BTreeMap<(Rank, Audience), Sender>,
     /// Those that have news waiting, and don't know that this shelter is crowded. The longest waiting comes first.
     unwarned: VecDeque<Audience>,
     /// Those that do know, and since when.
@@ -96,6 +98,7 @@ impl Announcements {
     pub fn new(now: Instant) -> Self {
         Self {
             unsent: BTreeSet::new(),
+            cursors: BTreeMap::new(),
             unwarned: VecDeque::new(),
             warned: BTreeMap::new(),
             entrusted: Vec::new(),
@@ -186,6 +189,7 @@ impl Announcements {
     fn send_batch<D: Disk>(&mut self, cx: &mut Context<D>, rank: Rank, audience: Audience, is_urgent: bool) {
         let (home, hearer) = audience;
         let [first, last] = [0, u8::MAX].map(|fill| (rank, audience, Sender([fill; 8])));
+        let next = self.cursors.remove(&(rank, audience)).map_or(first, |id| (rank, audience, id));
         // With no keeper, the next one will be told.
         let target =
             if let Hearer::Other(node) = hearer { Some(node) } else { cx.routes.keeper(cx.now, home) };
@@ -198,7 +202,8 @@ impl Announcements {
         let Some(target) = target else { return };
         self.entrusted.drain(..self.entrusted.partition_point(|it| cx.now - it.at >= DOUBT));
         self.entrusted.extend((!ids.is_empty()).then_some(Entrusted { at: cx.now, target, audience, ids }));
-        let waiting = self.unsent.range(first..=last).map(|&(.., id)| id);
+        let waiting =
+            self.unsent.range(next..=last).chain(self.unsent.range(first..next)).map(|&(.., id)| id);
         let mut ids: Vec<_> = waiting.clone().take(Kind::SEALING_BYTES / 9).collect();
         let sealed = loop {
             match encode(cx.me, cx.directory, &ids) {
@@ -207,7 +212,8 @@ impl Announcements {
             }
         };
         if let Some(mut sealed) = sealed {
-            let has_more = waiting.clone().nth(ids.len()).is_some();
+            let rest = waiting.clone().nth(ids.len());
+            let has_more = rest.inspect(|&id| _ = self.cursors.insert((rank, audience), id)).is_some();
             let is_prompt =
                 is_reached || is_urgent && !has_more && self.urgent_lead(cx.now) < URGENT_LEADS[0];
             if rank == Rank::News && !is_prompt {
