@@ -195,6 +195,16 @@ impl Router {
         way.iter().filter_map(|hop| links.last_loss(graph, hop.to)).max_by_key(|loss| loss.at)
     }
 
+    /// The same for one node alone.
+    pub fn last_loss_of(&self, node: NodeId) -> Option<Loss> {
+        let Topology { graph, links, .. } = &self.topology;
+        graph
+            .ports_of(node)
+            .iter()
+            .filter_map(|&port| links.last_loss(graph, port))
+            .max_by_key(|loss| loss.at)
+    }
+
     fn shortest_way(&mut self, now: Instant, journey: Journey) -> Vec<Hop> {
         self.absorb(now);
         let tree = self.trees.get(now, &self.topology, journey, Terms::Shortest);

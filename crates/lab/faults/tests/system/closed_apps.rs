@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, ResidentId, StartDisk};
+use harbor_scenario::{Action, ResidentId, StartDisk, What};
 use harbor_sim::Outcome;
 
 use crate::story::*;
@@ -79,4 +79,41 @@ fn mail_that_is_lost_with_a_home_and_its_mirror_is_sent_again() {
         story.at(HOUR_S + 5, Action::Start { nodes: vec![NodeId(3)], disk: StartDisk::Empty });
     };
     assert!(repairs_for_closed_recipient(lose_both, 3) >= 10);
+}
+
+/// A copy has not passed the node at which it waits, and this one has no mirror. Its outages are so short that a
+/// neighbour's text has it found down only in some.
+#[test]
+fn mail_that_is_lost_with_a_lone_homes_disk_is_there_for_a_short_visit() {
+    let shown = (24..40).filter(|outage_s| {
+        let (mut story, lost_s) = (Story::new([0, 2], &[], &[&[0, 1, 2]]), 3 * HOUR_S);
+        story.crowd = vec![1];
+        close(&mut story, 30, BOB);
+        story.send(60, [ANN, BOB], 40);
+        close(&mut story, 70, ANN);
+        story.at(lost_s, Action::Kill(vec![NodeId(2)]));
+        story.send(lost_s, [ResidentId(3), CAI], 40);
+        story.at(lost_s + outage_s, Action::Start { nodes: vec![NodeId(2)], disk: StartDisk::Empty });
+        story.go(lost_s + HOUR_S, BOB, 2);
+        let outcome = story.play(lost_s + HOUR_S + 60, &[]);
+        let is_anns = |what: &What| matches!(what, What::Shown { place, .. } if place.from == ANN);
+        outcome.history.iter().any(|it| is_anns(&it.what))
+    });
+    assert!(shown.count() >= 4);
+}
+
+/// Every disk but that of the gateway which Ann passed is replaced, too quickly for anyone to notice.
+#[test]
+fn an_old_text_that_its_sender_only_brought_by_is_tried_before_it_expires() {
+    let (mut story, at_s) = (Story::new([0, 3], &[], &[&[0, 1, 2, 3]]), 40 * HOUR_S);
+    close(&mut story, 30, BOB);
+    story.send(60, [ANN, BOB], 40);
+    story.go(at_s, ANN, 1);
+    story.go(at_s + 60, ANN, 2);
+    close(&mut story, at_s + 120, ANN);
+    let nodes = [0, 2, 3].map(NodeId).to_vec();
+    story.at(at_s + 180, Action::Kill(nodes.clone()));
+    story.at(at_s + 181, Action::Start { nodes, disk: StartDisk::Empty });
+    story.go(at_s + 200, BOB, 3);
+    story.play(72 * HOUR_S, &["unshown=0"]);
 }

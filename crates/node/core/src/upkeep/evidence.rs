@@ -135,11 +135,15 @@ impl Evidence {
         let target = self.heir_with_it(cx, entry, target, since).unwrap_or(target);
         let left_at = Due::at(cx.now).minus(cx.custody.clock.second(cx.now) - since);
         let loss = *self.losses.entry(target).or_insert_with(|| cx.routes.last_loss(cx.now, target));
+        // A copy never passes the node at which it waits, and one with no link has no mirror to hand it back.
+        let plan = cx.routes.graph().plan();
+        let is_alone = |_: &Loss| plan.islands()[plan.island_of(target).index()].len() == 1;
+        let end_lost_at = loss.filter(is_alone).and_then(|_| cx.routes.last_loss_of(target)).map(|it| it.at);
         let has_passed = |loss: &Loss| {
             let has_crossed = since < self.crossed_before && left_at.plus(CROSSING) <= loss.at;
             // The copy before a probe had crossed by then.
             let was_probe = entry.tries > 0 && self.probed.contains_key(&entry.to);
-            !entry.marks.is_emergency() && (has_crossed || was_probe)
+            !entry.marks.is_emergency() && (has_crossed || was_probe) && end_lost_at < Some(left_at)
         };
         let is_settled = |loss: &Loss| entry.lane.is_urgent() || loss.at.plus(SETTLING) <= Due::at(cx.now);
         match loss.filter(|loss| loss.at >= left_at && is_settled(loss) && !has_passed(loss)) {

@@ -157,7 +157,7 @@ impl Repair {
         let is_probe = !is_reached && self.evidence.suspicion(cx, entry, target, since) == Suspicion::None;
         // One that its sender only brought by has a copy at its origin, and another where they went next.
         let was_brought = entry.tries == 0 && entry.standing() == Standing::Repair;
-        let quiet_for = if was_brought { entry.lifetime.duration() / 2 } else { LONGEST_BY_AIR };
+        let quiet_for = if was_brought { (entry.expires - since) / 2 } else { LONGEST_BY_AIR };
         if is_probe
             && (self.evidence.awaits_probe(second, entry, since)
                 || second < since + quiet_for && apps.seems_settled(cx, key))
