@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use harbor_bundle::app::{Foresight, ReceiptPrint};
-use harbor_bundle::{BundleId, Mailbox};
+use harbor_bundle::{BundleId, Instant, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
@@ -24,7 +25,8 @@ const ROW_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Foreseen {
-    by_sender: BTreeMap<(Sender, Mailbox), Foresight>,
+    /// Each with the uptime at which its app attached.
+    by_sender: BTreeMap<(Sender, Mailbox), (Foresight, Duration)>,
     bytes: usize,
     tidied: Option<(Sender, Mailbox)>,
 }
@@ -40,20 +42,20 @@ fn is_wanted<D>(cx: &Context<D>, foresight: &Foresight) -> bool {
 }
 
 impl Foreseen {
-    pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, foresight: Foresight) {
+    pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, since: Instant, foresight: Foresight) {
         if foresight.messages.len() > Foresight::MOST_MESSAGES
             || foresight.receipts.len() > Foresight::MOST_RECEIPTS
         {
             return cx.tally.drop("bad_submission");
         }
         let row = (sender, foresight.to);
-        self.bytes -= self.by_sender.remove(&row).as_ref().map_or(0, bytes_of);
+        self.bytes -= self.by_sender.remove(&row).map_or(0, |(last, _)| bytes_of(&last));
         self.tidy(cx);
         let has_room = self.bytes + bytes_of(&foresight) <= MOST_BYTES
             && self.of(sender, sender).nth(MOST_OF_A_SENDER - 1).is_none();
         if has_room && is_wanted(cx, &foresight) {
             self.bytes += bytes_of(&foresight);
-            self.by_sender.insert(row, foresight);
+            self.by_sender.insert(row, (foresight, cx.custody.clock.uptime(since)));
         }
     }
 
@@ -61,7 +63,7 @@ impl Foreseen {
     fn tidy<D>(&mut self, cx: &Context<D>) {
         for _ in 0..2 {
             let later = self.tidied.and_then(|row| self.by_sender.range((Excluded(row), Unbounded)).next());
-            let Some((&row, foresight)) = later.or(self.by_sender.first_key_value()) else { return };
+            let Some((&row, (foresight, _))) = later.or(self.by_sender.first_key_value()) else { return };
             self.tidied = Some(row);
             if !is_wanted(cx, foresight) {
                 self.bytes -= bytes_of(foresight);
@@ -70,7 +72,7 @@ impl Foreseen {
         }
     }
 
-    fn of(&self, first: Sender, last: Sender) -> impl Iterator<Item = (Sender, &Foresight)> {
+    fn of(&self, first: Sender, last: Sender) -> impl Iterator<Item = (Sender, &(Foresight, Duration))> {
         let [low, high] = [0, u16::MAX].map(|end| Mailbox { home: NodeId(end), hint: end });
         self.by_sender.range((first, low)..=(last, high)).map(|(&(sender, _), it)| (sender, it))
     }
@@ -78,14 +80,17 @@ impl Foreseen {
     /// Looks at the receipts that have come since the last turn.
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
         for key in std::mem::take(&mut cx.custody.watched.receipts) {
-            for (sender, id) in self.covered_by(cx, key) {
-                if let Some((key, _)) =
+            for (sender, id, attached) in self.covered_by(cx, key) {
+                if let Some((key, record)) =
                     cx.custody.find(id, Entry::is_own).filter(|(_, it)| it.sender == Some(sender))
                 {
                     cx.tally.count("released_by_receipt");
                     cx.changes.receipted.extend(cx.custody.index.get(key));
                     cx.custody.discard(key);
-                    releases::pass_back(cx, sender, id);
+                    // A release shows whose a message is, and no other node has a copy of one that was new here.
+                    if record.written < attached || record.bundle.route.standing == Standing::Repair {
+                        releases::pass_back(cx, sender, id);
+                    }
                 }
             }
             self.tidy(cx);
@@ -93,13 +98,13 @@ impl Foreseen {
     }
 
     /// An app that is attached speaks for itself.
-    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<(Sender, BundleId)> {
+    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<(Sender, BundleId, Duration)> {
         let (mut covered, mut print) = (BTreeSet::new(), None);
         let Some(Entry { to, fingerprint, .. }) = cx.custody.index.get(key) else { return covered };
         let [first, last] = [u8::MIN, u8::MAX].map(|fill| {
             Sender(std::array::from_fn(|place| *to.hint.to_le_bytes().get(place).unwrap_or(&fill)))
         });
-        for (sender, foresight) in self.of(first, last) {
+        for (sender, (foresight, attached)) in self.of(first, last) {
             for (foreseen, places) in &foresight.receipts {
                 if foreseen.0.starts_with(&fingerprint.0.to_be_bytes())
                     && cx.directory.get(sender).is_none_or(|known| known.app.is_none())
@@ -108,7 +113,7 @@ impl Foreseen {
                         .or_else(|| Some(ReceiptPrint::of(cx.custody.read(key).ok()?.bundle.envelope.id())));
                     let messages = foresight.messages.get(places.start.into()..places.end.into());
                     let messages = messages.filter(|_| print == Some(*foreseen)).unwrap_or_default();
-                    covered.extend(messages.iter().map(|&id| (sender, id)));
+                    covered.extend(messages.iter().map(|&id| (sender, id, *attached)));
                 }
             }
         }

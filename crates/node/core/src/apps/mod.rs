@@ -144,7 +144,10 @@ impl Apps {
                 }
             }
             (ToNode::Release(id), Some(sender)) => self.release(cx, app, sender, id),
-            (ToNode::Foresee(foresight), Some(sender)) => self.foreseen.add(cx, sender, foresight),
+            (ToNode::Foresee(foresight), Some(sender)) => {
+                let since = self.sessions.get_mut(app).map_or(cx.now, |session| session.since);
+                self.foreseen.add(cx, sender, since, foresight)
+            }
             (ToNode::Taken(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Taken),
             (ToNode::Stale(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Stale),
             (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, Answer::NotMine),

@@ -58,3 +58,22 @@ fn a_key_that_names_two_homes_sets_no_release_circling() {
     let after = bytes_of_a_minute(&mut rig);
     assert!(after < idle + 10_000, "{after} B, and {idle} B before");
 }
+
+#[test]
+fn a_home_is_not_told_which_texts_its_resident_wrote_on_a_visit() {
+    let mut rig = Rig::line(&[64; 2]);
+    let [ana, ben] = [0, 1].map(|home| rig.resident(home));
+    rig.attach(ana, 1);
+    let texts = Vec::from_iter((0..60).map(|_| rig.post(ana, ben, Kind::Normal)));
+    let receipt = rig.seal(ben, ana, Kind::Receipt, 17);
+    let (messages, receipts) =
+        (texts.iter().map(Envelope::id).collect(), vec![(ReceiptPrint::of(receipt.id()), 0..60)]);
+    rig.say(ana, ToNode::Foresee(Foresight { to: texts[0].to, messages, receipts }));
+    rig.run_s(3);
+    rig.detach(ana);
+    rig.link_bytes = 0;
+    rig.submit(ben, &receipt, None, false);
+    rig.run_s(1);
+    assert_eq!(rig.tally(1, "released_by_receipt"), 60);
+    assert!(rig.link_bytes < 60 * 24, "{} B", rig.link_bytes);
+}
