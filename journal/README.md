@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [time-of-writing](time-of-writing.md): Saying when a message was written, and hiding who wrote first
 - [receipts](receipts.md): Sending fewer receipts by radio
 - [trains](trains.md): One tag for several texts to the same person
+- [first-texts](first-texts.md): First texts first, the cheapest next, and a share that grows with the crowd
 - [bytes-on-the-air](bytes-on-the-air.md): What a text costs on each radio hop, and its floor
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
 - [conversation-log](conversation-log.md): Naming a message apart from its envelope, so that a restore renumbers nothing
@@ -46,6 +47,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [closed-apps](closed-apps.md): Foreseen receipts, and what phones in pockets still cost
 - [fairness](fairness.md): Sharing the air between residents
 - [whereabouts](whereabouts.md): Finding people who have fled
+- [crowds](crowds.md): Finding someone in a crowd within seconds, and bounding news of moves
 - [degraded-start](degraded-start.md): Starting a node with what still works
 
 ## Routing
@@ -111,6 +113,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/calls](checks/calls.md): How a model tore calls in two, and its rulings on the changed tests
 - [checks/visits-alerts-clocks](checks/visits-alerts-clocks.md): What a model found in visits, alerts, overdue texts and blocks
 - [checks/apps-second](checks/apps-second.md): A model's second look at the apps, and why two savings of bytes were undone
+- [checks/moves-and-closed-apps](checks/moves-and-closed-apps.md): What a model found in the rules that send less or later, and its rulings on the changed tests
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why

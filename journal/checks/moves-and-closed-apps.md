@@ -1,0 +1,43 @@
+# Moves and closed apps
+
+A model that wrote none of them tested the nodes' new rules for sending less or later. It read the code, played stories in the simulator and on the nodes' rig, and ran one upgrade on real processes.
+
+## Found and fixed
+
+| Fault | Before | Fix | Test |
+| --- | --- | --- | --- |
+| A text that its sender had only brought by waited for half its whole lifetime | At 40 hours old, with the other disks gone, it expired unshown | It waits for half of what is left | `an_old_text_that_its_sender_only_brought_by_is_tried_before_it_expires` |
+| A copy counted as having crossed the home at which it waited | A radio-only home was found down and came back empty. Its text was not there an hour later, in 6 of 16 outages | A lone target's loss always counts, which leaves 1 of 16 | `mail_that_is_lost_with_a_lone_homes_disk_is_there_for_a_short_visit` |
+| One key could name two homes, which passed its release to each other for ever | 10.9 MB a minute for one release | A release says that a home has passed it on | `a_key_that_names_two_homes_sets_no_release_circling` |
+| Emergencies that came by IP put spares on the air with no share | 384 of them took 113 kB in the emergencies' lane | 32 KiB and then 4 B/s, so that 900 make 193 spares in two hours | `a_flood_of_emergencies_for_an_absent_resident_leaves_the_air_to_others` |
+| Each batch of notes began at the lowest key, as in 0.4.0 | Five of eight newcomers got no text until a flood of moves ended, after nearly three hours | Batches go round the keys. The slowest takes 23 minutes | `a_flood_of_moves_starves_no_newcomers_note` |
+| A foreseen receipt told a visitor's home, her last eight gateways and the relays between which texts were hers | Also texts of which no such node had a copy | Only those that were unsettled when she attached | `a_home_is_not_told_which_texts_its_resident_wrote_on_a_visit` |
+| Gossip had changed its form, and IP links had not changed their version | A real 0.4.0 node linked up, and the new one dropped its messages as malformed | Version 6 | The links' test of other versions |
+
+## Held
+
+- Real 0.4.0 nodes left a text and an emergency for a closed resident, and two more for an evacuee at a radio-only shelter. After the upgrade, the origin's disk and then the home's were wiped. All four were shown and settled, and so was a later text.
+- With 9,000 evacuees, a text found one whom gossip no longer covers within 2 s: with her home cut off, after a move during a cut, and after her shelter restarted.
+- Third copies, a mirror that gives way, the order of texts and the lazier sweep were only read. No fault was seen.
+
+## Costs that remain
+
+- A radio-only home whose disk is replaced unnoticed gets its mail back at the next probe, up to 8 hours later.
+- When a cut in fiber parts an uncovered evacuee from her home and all its heirs, mail from her own side takes about a minute, and no longer seconds. If all of those lose their disks at once, it waits for her shelter's refresh.
+- While a flood of moves lasted, the shelter's receipts waited for over three hours.
+- By reading: 8,193 free keys narrow gossip for the whole region, and it never widens while one linked node stays up. An origin then learns that a recipient is beyond the air only at its first repair, so a burst before that is charged to no share.
+- By reading: attached keys triple a gateway's pools, and so the backlog that a flood can put ahead of later texts.
+
+## The changed tests
+
+| Change | Ruling |
+| --- | --- |
+| A restored caller's next words, moved to `kin.rs` | Stricter: it also checks the first desk's thread |
+| A call that was taken under version 4, on real nodes | Sound. The old story had deleted the word from every disk. The new one's records are made by the test, and not by 0.4.0 |
+| Desks under different releases, and the ids of 0.3.0 | As strict. The stand-in node now helps, but `kin.rs` plays the story on real nodes |
+| Trials 54005077, 92000390 and 92000610 | The same trials, which must now pass |
+| A file of over a hundredth of a store | Stricter, in time and in size |
+| The repair of a wiped mailbox | As strict: each count is one higher, and it now counts the repair itself |
+| Mail that outlives two disks | Stricter, with more kinds of mail and of loss |
+| Each move is signed once | As strict: every other field must still be equal |
+| Foreseen receipts | No test changed. The client's stand-in node ignores the new packet |
