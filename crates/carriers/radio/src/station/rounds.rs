@@ -12,6 +12,11 @@ use crate::wire::frame::{Body, Frame, Reservation};
 const DEEP_FRAMES: u32 = 4;
 
 impl Station {
+    /// Whether it does so even with no crowd.
+    pub(super) fn takes_rounds(&self) -> bool {
+        self.contention.rounds.is_some() && self.traits.can_cut_in
+    }
+
     pub(super) fn note_urgent_bids(&mut self, now: Instant, bids: &[Bid]) {
         let Some(rounds) = &mut self.contention.rounds else { return };
         for lane in [Lane::Emergency, Lane::UrgentReceipt] {
