@@ -103,3 +103,7 @@ And second copies left a quarter of the allowance idle for texts that might come
 | All three | 14.9 | 14.6 | 16.8 |
 
 The last rule adds nothing to the other two, and would let needless copies compete with texts.
+
+The next changes to the protocol took the mean back to 16.2 hours. A trace showed that the late text had passed through the very node at which its recipient was attached, after two hours, on its way to her home.
+A relay now shows such mail to her as a spare, and still sends it on, as she may only share its hint. That gave a mean of 15.5 hours, and 14.8 on the test's seed.
+The trial is still near its limit. For its first seven hours, about 10 kB of notes between the desks' gateways go before every text, as each pair of them tells the same news over the same channel. Telling it once for each channel was not tried.

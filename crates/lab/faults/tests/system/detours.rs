@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{NodeId, Region};
-use harbor_scenario::{Action, Body, Message, MessageId, Resident, ResidentId, Scenario, Step, What};
+use harbor_region::{ChannelId, NodeId, Region};
+use harbor_scenario::{Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, Step, What};
 use harbor_sim::Options;
 
 use crate::valley::play_with;
@@ -107,4 +107,27 @@ fn news_of_a_move_that_waits_at_one_window_reaches_mail_that_waits_at_another() 
             assert!(at_s.is_some_and(|at_s| at_s < 2300), "{class:?} at {sent_s} s: {at_s:?}");
         }
     }
+}
+
+/// Her home is two radio hops from Ben, and the second is cut once it knows where she is.
+#[test]
+fn mail_that_passes_her_shelter_on_its_way_home_is_shown_there() {
+    let region = r#"
+node = [
+    { name = "home", kind = "gateway", storage_mib = 64, x_km = 0 },
+    { name = "isle", kind = "gateway", storage_mib = 64, x_km = 1 },
+    { name = "quay", kind = "gateway", storage_mib = 64, x_km = 2 },
+]
+channel = [
+    { name = "west", members = ["home", "isle"], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 },
+    { name = "east", members = ["isle", "quay"], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 },
+]
+"#;
+    let paths = Paths { channels: vec![ChannelId(0)], ..Paths::default() };
+    let steps = [(10, go(ISLE)), (599, Action::Cut { paths, from: None }), (600, send(Class::Emergency))];
+    let delivered_s = delivered_s_in(region, HOME, steps);
+    assert!(
+        delivered_s.is_some_and(|at_s| at_s < 630),
+        "it waited until her home was given up: {delivered_s:?}"
+    );
 }

@@ -61,9 +61,16 @@ pub fn take_back<D>(cx: &mut Context<D>, entry: &Entry, course: Course) -> Cours
     if is_for_keeper { Course::to(keeper, Stage::Open) } else { course }
 }
 
-/// Sends a spare of such a bundle, once, to each claimant whom IP reaches elsewhere than at its target. One who is attached
-/// here is shown it even if there is no room for that.
-pub fn look_past_refusal<D: Disk>(cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
+/// Whether it is on its way to a node that IP doesn't reach, although someone who may own it is attached here.
+pub fn passes_claimant<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    entry.role == Role::Transit
+        && cx.directory.claimants(entry.to).any(|claimant| claimant.app.is_some())
+        && !cx.routes.reaches(entry.course.target)
+}
+
+/// Sends a spare of a bundle that is refused or passing, once, to each claimant whom IP reaches elsewhere than at its target.
+/// One who is attached here is shown it even if there is no room for that.
+pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
     if entry.marks.has_detoured() || is_spare(entry) {
         return;
     }
