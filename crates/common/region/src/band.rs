@@ -201,7 +201,10 @@ impl Channel {
     pub fn allowance(&self) -> Duration {
         let planned = self.duty_window.mul_f64(self.duty);
         let Some(band @ (Band::Eu868 | Band::Eu866)) = self.radio.band else { return planned };
-        let most_duty = self.radio.tuning.and_then(|tuning| band.most_duty(&tuning));
+        // A plan holds no permits, so only a duty that needs an access point shows that the members have that one.
+        let permit =
+            if self.duty > EU866_ORDINARY_DUTY { Permit::AccessPoint } else { Permit::AdaptivePower };
+        let most_duty = self.radio.tuning.and_then(|tuning| band.part_for(&tuning)?.most_duty_with(permit));
         let windows = HOUR.div_duration_f64(self.duty_window).ceil();
         planned.min(HOUR.mul_f64(most_duty.unwrap_or(self.duty) / windows))
     }

@@ -47,6 +47,18 @@ fn a_tuned_channel_is_written_back_as_it_was_read() {
 }
 
 #[test]
+fn no_window_lets_an_ordinary_site_in_eu866_spend_an_access_points_hour() {
+    for (duty, window_s, allowed_s) in
+        [(0.025, 3600, 90), (0.025, 14_400, 90), (0.025, 2400, 45), (0.1, 3600, 360), (0.1, 2400, 180)]
+    {
+        let text = TUNED.replace("eu868", "eu866").replace("869_525", "866_300");
+        let text = text.replace("0.1\nduty_window_s = 3600", &format!("{duty}\nduty_window_s = {window_s}"));
+        let allowance = Region::parse(&text).unwrap().channels[0].allowance();
+        assert_eq!(allowance, Duration::from_secs(allowed_s), "{duty} of {window_s} s");
+    }
+}
+
+#[test]
 fn what_the_band_or_the_modem_forbids_is_an_error_on_its_line() {
     for (right, wrong, cause) in [
         ("frequency_hz = 869_525_000", "frequency_hz = 868_000_000", "covers 867.9375 to 868.0625 MHz"),
