@@ -20,13 +20,22 @@ A model that wrote none of them tested the nodes' new rules for sending less or 
 - With 9,000 evacuees, a text found one whom gossip no longer covers within 2 s: with her home cut off, after a move during a cut, and after her shelter restarted.
 - Third copies, a mirror that gives way, the order of texts and the lazier sweep were only read. No fault was seen.
 
-## Costs that remain
+## Bugs that remain
 
-- A radio-only home whose disk is replaced unnoticed gets its mail back at the next probe, up to 8 hours later.
-- When a cut in fiber parts an uncovered evacuee from her home and all its heirs, mail from her own side takes about a minute, and no longer seconds. If all of those lose their disks at once, it waits for her shelter's refresh.
-- While a flood of moves lasted, the shelter's receipts waited for over three hours.
-- By reading: 8,193 free keys narrow gossip for the whole region, and it never widens while one linked node stays up. An origin then learns that a recipient is beyond the air only at its first repair, so a burst before that is charged to no share.
-- By reading: attached keys triple a gateway's pools, and so the backlog that a flood can put ahead of later texts.
+A second model gave each a test that is expected to fail. All proved real, and the first is a loss, though it had been taken for a delay. Each test first plays a control that lacks only the cause.
+
+| Bug | Measured | Control | Test |
+| --- | --- | --- | --- |
+| A radio-only home's disk is replaced unnoticed after the origin's last probe | A 72-hour text is last probed at 66 hours. After a wipe at 67 it expires unshown, though its origin has it and its recipient is attached | With the disk kept, it is shown | `known_issue_a_text_outlives_an_unnoticed_wipe_in_its_last_hours` |
+| After an earlier wipe, mail waits for the next probe | 3.1 to 7.1 hours | With the disk kept, under 10 minutes | `known_issue_a_lone_home_that_is_wiped_unnoticed_soon_has_its_mail_again` |
+| A flood of moves holds up the shelter's receipts | 90 minutes, for an hour's flood. The first model saw over three hours | With no flood, 3 s | `known_issue_a_flood_of_moves_holds_up_no_receipt` |
+| Attached keys triple a gateway's pools | With 1,210 idle keys, a text waits 9.9 hours behind 590 others | Without them, 3.9 hours | `known_issue_idle_keys_put_no_more_of_a_flood_ahead_of_a_text` |
+| An uncovered evacuee's home and all its heirs lose their disks, so mail waits for her shelter's refresh | 25 minutes | If she is covered, 1 s | `known_issue_a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` |
+| A cut in fiber parts her from all of those, and mail from her own side waits | 52 s. When the same cut comes again, 1 s | If she is covered, 1 s | `known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side` |
+| An origin learns only at its first repair that she is beyond the air | None of 20 long texts counts as excess | If she is covered, 17 do | `known_issue_a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` |
+| Over 8,192 free keys narrow gossip, and it never widens while one linked node stays up | She is still uncovered an hour after every other node was wiped | A covered key | `known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten` |
+
+The last four run on the nodes' rig, with no modem, so no change to the radio can move them. A node's status doesn't give the breadth of gossip, so the last test reads it from what the origin charges. If that charge is fixed first, the test will need another sign.
 
 ## The changed tests
 

@@ -7,6 +7,7 @@ use harbor_region::NodeId;
 use harbor_scenario::{Action, ResidentId, StartDisk, What};
 use harbor_sim::Outcome;
 
+use crate::fairness::shown_s;
 use crate::story::*;
 
 /// Ann lives on an island of three gateways. Bob lives at the far end of another, and so does Cai.
@@ -116,4 +117,39 @@ fn an_old_text_that_its_sender_only_brought_by_is_tried_before_it_expires() {
     story.at(at_s + 181, Action::Start { nodes, disk: StartDisk::Empty });
     story.go(at_s + 200, BOB, 3);
     story.play(72 * HOUR_S, &["unshown=0"]);
+}
+
+/// Bob's home is down for a second, which nobody notices. He is back a minute later, and stays. Returns how long after the
+/// outage Ann's text is shown, if ever.
+fn wait_after_unnoticed_outage_s(at_s: u64, disk: StartDisk) -> Option<u64> {
+    let mut story = Story::new([0, 2], &[], &[&[0, 1, 2]]);
+    close(&mut story, 30, BOB);
+    story.send(60, [ANN, BOB], 40);
+    close(&mut story, 70, ANN);
+    story.at(at_s, Action::Kill(vec![NodeId(2)]));
+    story.at(at_s + 1, Action::Start { nodes: vec![NodeId(2)], disk });
+    story.go(at_s + 60, BOB, 2);
+    let shown_s = shown_s(&story.play(at_s + 12 * HOUR_S, &[]), ANN);
+    (shown_s < u64::MAX).then(|| shown_s - at_s)
+}
+
+#[test]
+#[should_panic(expected = "the text waits for a probe")]
+fn known_issue_a_lone_home_that_is_wiped_unnoticed_soon_has_its_mail_again() {
+    let wait_s =
+        |hour, disk| wait_after_unnoticed_outage_s(hour * HOUR_S, disk).expect("a text that is shown");
+    assert!(wait_s(3, StartDisk::Kept) < 600, "the control");
+    // No one probe can come soon after all of these.
+    let waits_s = [3, 5, 7].map(|hour| wait_s(hour, StartDisk::Empty));
+    assert!(waits_s.iter().all(|&it| it < HOUR_S), "the text waits for a probe: {waits_s:?} s");
+}
+
+/// The text lives for 72 hours, and its origin has it throughout.
+#[test]
+#[should_panic(expected = "the text expires unshown")]
+fn known_issue_a_text_outlives_an_unnoticed_wipe_in_its_last_hours() {
+    let times_s = [67 * HOUR_S, 69 * HOUR_S, 71 * HOUR_S + 1800];
+    assert!(wait_after_unnoticed_outage_s(times_s[2], StartDisk::Kept).is_some(), "the control");
+    let waits_s = times_s.map(|at_s| wait_after_unnoticed_outage_s(at_s, StartDisk::Empty));
+    assert!(waits_s.iter().all(Option::is_some), "the text expires unshown: {waits_s:?}");
 }

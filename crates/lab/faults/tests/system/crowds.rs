@@ -4,7 +4,7 @@ use harbor_bundle::Class;
 use harbor_region::NodeId;
 use harbor_scenario::{Action, ResidentId, StartDisk};
 
-use crate::fairness::delivered_s;
+use crate::fairness::{delivered_s, shown_s};
 use crate::story::*;
 
 const CROWD: u32 = 1500;
@@ -85,16 +85,38 @@ fn a_flood_of_emergencies_for_an_absent_resident_leaves_the_air_to_others() {
 }
 
 /// For an hour, keys move between two shelters faster than the air can tell of them.
-#[test]
-fn a_flood_of_moves_starves_no_newcomers_note() {
+fn flooded_town() -> Story {
     let mut story = town(0);
-    story.crowd = vec![0; CROWD as usize + 8];
+    story.crowd = vec![0; CROWD as usize];
     for (round, n) in (0..12).flat_map(|round| (0..CROWD).map(move |n| (round, n))) {
         story.go(u64::from(100 + round * 300 + n / 5), ResidentId(3 + n), SHELTER + ((round + n) % 2) as u16);
     }
+    story
+}
+
+#[test]
+fn a_flood_of_moves_starves_no_newcomers_note() {
+    let mut story = flooded_town();
+    story.crowd.extend([0; 8]);
     for newcomer in (3 + CROWD..).take(8).map(ResidentId) {
         story.go(1000, newcomer, SHELTER);
         story.send(1100, [ANN, newcomer], 60);
     }
     story.play(3700, &["unshown=0"]);
+}
+
+/// The recipient lives at the shelter, so neither the text nor its receipt needs a note.
+#[test]
+#[should_panic(expected = "the receipt waits behind the notes")]
+fn known_issue_a_flood_of_moves_holds_up_no_receipt() {
+    let wait_s = |mut story: Story| {
+        let host = ResidentId(3 + story.crowd.len() as u32);
+        story.crowd.push(SHELTER);
+        let text = story.send(1100, [ANN, host], 60);
+        let outcome = story.play(12 * HOUR_S, &["unshown=0", "unsettled=0"]);
+        delivered_s(&outcome, text) - shown_s(&outcome, ANN)
+    };
+    let [quiet_s, flooded_s] = [town(0), flooded_town()].map(wait_s);
+    assert!(quiet_s < 600, "the control took {quiet_s} s");
+    assert!(flooded_s < 600, "the receipt waits behind the notes for {flooded_s} s");
 }

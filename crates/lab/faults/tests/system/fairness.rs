@@ -24,6 +24,12 @@ pub fn delivered_s(outcome: &Outcome, id: MessageId) -> u64 {
     outcome.history.iter().find(|event| event.what == delivered).map_or(u64::MAX, |event| event.at.as_secs())
 }
 
+/// When this sender's first message is shown.
+pub fn shown_s(outcome: &Outcome, from: ResidentId) -> u64 {
+    let is_shown = |it: &&Event| matches!(it.what, What::Shown { place, .. } if place.from == from);
+    outcome.history.iter().find(is_shown).map_or(u64::MAX, |event| event.at.as_secs())
+}
+
 fn refusal(outcome: &Outcome, of: &MessageId) -> Option<(Reason, Option<Duration>)> {
     outcome.history.iter().find_map(|event| match &event.what {
         What::Refused { id, reason, retry_after } if id == of => Some((*reason, *retry_after)),
@@ -167,4 +173,17 @@ fn a_file_too_large_for_the_radios_gets_no_retry_time_and_goes_within_a_shelter(
     let outcome = story.play(100, &[]);
     assert_eq!(refusal(&outcome, &far), Some((Reason::Overload, None)));
     assert!(delivered_s(&outcome, near) < 40);
+}
+
+/// The flood is the same in both stories, as the further keys send nothing.
+#[test]
+#[should_panic(expected = "idle keys lengthen the wait")]
+fn known_issue_idle_keys_put_no_more_of_a_flood_ahead_of_a_text() {
+    let [usual_s, swollen_s] = [0, 1210].map(|idle_keys| {
+        let mut story = one_hop(590 + idle_keys);
+        (3..593).for_each(|key| _ = story.send(60, [ResidentId(key), CAI], 1700));
+        story.send(600, [ANN, BOB], 1700);
+        shown_s(&story.play(48 * HOUR_S, &["unshown=0"]), ANN) - 600
+    });
+    assert!(swollen_s < usual_s * 5 / 4, "idle keys lengthen the wait from {usual_s} s to {swollen_s} s");
 }
