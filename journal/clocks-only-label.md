@@ -31,6 +31,9 @@ The first version labelled only saved messages. Fault seeds 61000338 and 6100126
 
 Trial 57010783, in which a gap stays pending too long, was taken for a matter of clocks. All of its clocks are true. Its conversation has one message, so its line is no gap: it stands for mail that a restored app could not open.
 
+A device's clock stayed borne out after a leap if the gateways' clocks had leapt as far. In trial 93400127 a device was set a year ahead between a gateway that was 54 years slow and one that was right, and a text was reported expired after two minutes.
+After a leap that no uptime proves, the gateway must now read what the device does. The price is that a true clock at a gateway that stays slow calls a text only overdue after both were off, and dates nothing until a gateway agrees with it.
+
 ## What it costs
 
 A text from a block that 0.4.0 threw away is now on the device, folded. A sender whose clock is slow has a first text after an unblock folded, where 0.4.0 showed it after a round trip. An app that counts little time may repeat an unconfirmed text for weeks.

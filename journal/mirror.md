@@ -88,7 +88,8 @@ A trace then showed the copy beginning a yield of 12 hours afresh at each hop. A
 
 The second folder replaces the hard links that kept a covered log in reach. It needs no common mount, so it also works in a sandbox. It has only residents' own mail, and files only as room allows, where the links had the whole log. Origins repair the rest.
 
-Renaming at a stop stays. A backup of a node's whole folder has the second folder in it, and would cut both short. Rolls and orphans stay too, as they also bring back alerts, plans and calls, and the mail that only a backup has.
+Renaming at a stop stays. A backup of a node's whole folder has the second folder in it, so that log [takes a new name at each sync](bugs/whole_backup_over_killed_node.md), and a copy that is put back lands beside it.
+Rolls and orphans stay too, as they also bring back alerts, plans and calls, and the mail that only a backup has.
 
 ## What is left
 

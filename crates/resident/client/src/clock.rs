@@ -255,7 +255,8 @@ impl Clock {
                 missed = self.missed_by_walls((said, then), gateway);
                 self.guessed += leap(missed);
                 self.breaks = self.breaks.wrapping_add((self.was_away || !leap(missed).is_zero()).into());
-                may_be_set = ours > ran + missed + TOLERANCE;
+                // A gateway's clock that has leapt as far may only have been slow, so it must also agree with ours.
+                may_be_set = ours > ran + TOLERANCE;
             }
         }
         (self.was_away, self.seen) = (false, None);

@@ -220,6 +220,31 @@ fn a_label_follows_the_clocks_and_a_text_is_sent_until_its_lifetime_has_been_cou
     assert!(world.kept.is_empty());
 }
 
+/// The gateways' clocks advance by no less than the device's, but none ever reads what the device's does.
+#[test]
+fn a_slow_gateway_that_is_put_right_does_not_bear_out_a_device_that_is_set_ahead() {
+    for (slow_days, ahead_days) in [(19_000, 365), (5, 4), (4, 4)] {
+        for is_closed in [false, true] {
+            let mut world = World::on_devices(0);
+            (world.gateway_wrong_s, world.gateway_started) = (-slow_days * DAY, world.now);
+            [A, B].into_iter().for_each(|who| world.restart(who));
+            overtake(&mut world);
+            [A, B].into_iter().for_each(|who| world.move_to(who, None));
+            (world.gateway_wrong_s, world.gateway_started) = (0, world.now);
+            for who in [A, B] {
+                world.wrong_s[who] = ahead_days * DAY;
+                if is_closed {
+                    world.restart(who)
+                } else {
+                    world.pump(who)
+                }
+                world.move_to(who, Some(HOME));
+            }
+            assert_both(&world, Lateness::Overdue(OverdueBy::DeviceAndGateway));
+        }
+    }
+}
+
 /// All is as if the device had slept for two hours.
 #[test]
 fn a_device_that_is_set_ahead_between_two_gateways_calls_a_text_overdue_and_delivers_it() {
