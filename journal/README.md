@@ -115,6 +115,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/visits-alerts-clocks](checks/visits-alerts-clocks.md): What a model found in visits, alerts, overdue texts and blocks
 - [checks/apps-second](checks/apps-second.md): A model's second look at the apps, and why two savings of bytes were undone
 - [checks/moves-and-closed-apps](checks/moves-and-closed-apps.md): What a model found in the rules that send less or later, and its rulings on the changed tests
+- [checks/rounds-and-holders](checks/rounds-and-holders.md): How a model stalled rounds with noise and a dead hub, and what it tried on relays
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why

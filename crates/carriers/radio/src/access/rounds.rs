@@ -42,6 +42,8 @@ const MOST_RETRIES: u32 = 3;
 const RECENT_EXCHANGES: u32 = 4;
 /// After a miss, a member lets a lap go by, and draws its slot from another that doubles up to so many times.
 const MOST_DOUBLINGS: u32 = 3;
+/// A round has stalled once it has been interrupted for so many times as long as a crowd holds, and has not moved on.
+const STALL_HOLDS: u32 = 2;
 
 pub struct Rounds {
     ring: Arc<Ring>,
@@ -67,6 +69,8 @@ pub struct Rounds {
     granted: (Duration, Instant),
     /// When the next texts of other members are due, and when each said so.
     waiting: BTreeMap<Member, (Due, Instant)>,
+    /// The first and the last of the frames that have restarted the count, since the round moved on or this member missed.
+    interrupted: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -101,12 +105,16 @@ impl Rounds {
             exchanges: 0,
             granted: Default::default(),
             waiting: BTreeMap::new(),
+            interrupted: None,
         }
     }
 
     pub fn observe(&mut self, now: Instant, frame: &Frame, Exchange { lane, sender, lasts, .. }: Exchange) {
         self.is_after_answer = lasts.is_zero();
         self.exchanges = self.exchanges.saturating_add(self.is_after_answer.into());
+        if sender != self.me {
+            self.note_interruption(now);
+        }
         match frame.body {
             _ if !self.ring.has(sender) => return,
             Body::Rts { asked: Reservation { eighths: 0, .. }, .. }
@@ -126,6 +134,7 @@ impl Rounds {
         if !is_known && !frame.body.tells_next() || frame.from == self.me && !is_answer {
             return;
         }
+        self.interrupted.take_if(|_| sender != self.me && (sender != before || !lane.is_urgent()));
         if sender != before {
             self.rounds[round_of(lane)] = Round { last_sender: sender, since: now };
         }
@@ -145,6 +154,18 @@ impl Rounds {
         }
     }
 
+    fn note_interruption(&mut self, now: Instant) {
+        let unbroken = self.interrupted.filter(|&(_, last)| now - last < self.crowd.holds_for);
+        self.interrupted = Some((unbroken.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Noise or a replayed frame that comes more than once a lap would keep the far slots from ever coming. So members
+    /// then draw slots, as where there is no ring.
+    fn is_stalled(&self, now: Instant) -> bool {
+        let span = self.crowd.holds_for;
+        self.interrupted.is_some_and(|(first, last)| last - first > STALL_HOLDS * span && now - last < span)
+    }
+
     /// Nobody waits any longer for a member that has let its slot go by, between these two senders'.
     fn forget_those_passed(&mut self, now: Instant, before: Member, sender: Member) {
         if sender == before && self.may_go_on(now, Lane::Text) {
@@ -162,11 +183,12 @@ impl Rounds {
         if !is_expected {
             self.is_after_answer = false;
             self.crowd.count_collision(now);
+            self.note_interruption(now);
         }
     }
 
     pub fn count_miss(&mut self, now: Instant) {
-        (self.misses, self.exchanges) = (self.misses + 1, 0);
+        (self.misses, self.exchanges, self.interrupted) = (self.misses + 1, 0, None);
         // To a modem that reports no garbled frames, a thorough jam is silence.
         let may_be_deafened = !self.tells_noise && self.ring.slots > 2 * WINDOW_SLOTS;
         self.crowd.count_miss(now, may_be_deafened);
@@ -185,7 +207,7 @@ impl Rounds {
     /// The latest that texts of this round can be due, if any are known to wait.
     pub fn horizon(&self, now: Instant) -> Option<Due> {
         let live = self.waiting.values().filter(|&&(_, at)| now - at < WORD_LASTS);
-        live.map(|&(due, _)| due.plus(SAME_ROUND)).min()
+        live.map(|&(due, _)| due.plus(SAME_ROUND)).min().filter(|_| !self.is_stalled(now))
     }
 
     fn may_go_on(&self, now: Instant, lane: Lane) -> bool {
@@ -232,9 +254,13 @@ impl Rounds {
 
     /// The slot of any claim while emergencies go in rounds. What is less urgent waits for a lap with none.
     pub fn slot_among_emergencies(&self, now: Instant, claim: Claim, luck: u32) -> Option<u32> {
-        self.crowd.is_on(now, Lane::Emergency).then(|| match claim.priority {
+        (self.crowd.is_on(now, Lane::Emergency) && !self.is_stalled(now)).then(|| match claim.priority {
             _ if claim.is_flash => luck % FIRST_OF_RING,
             Priority::Answer => luck % FIRST_OF_RING,
+            // If there is a crowd, that thins it enough for some of it to be heard.
+            Priority::Emergency if self.misses > 0 && !self.crowd.is_witnessed(now) => {
+                luck % self.ring.slots.div_ceil(2 * self.crowd.doubt)
+            }
             Priority::Emergency => self.turn_slot(now, Lane::Emergency, claim, luck),
             Priority::Control => self.place(now, Lane::Emergency, 0, luck),
             Priority::Expedited => self.place(now, Lane::UrgentReceipt, 1, luck),
@@ -250,6 +276,7 @@ impl Rounds {
         let has_texts = self.last_lane == Lane::Text || horizon.is_some();
         let after_laps = |laps| self.place(now, Lane::Text, laps, luck);
         Some(match claim.priority {
+            _ if self.is_stalled(now) => return None,
             priority if claim.is_flash || priority <= Priority::Emergency => return None,
             priority if self.crowd.is_on(now, Lane::UrgentReceipt) => match priority {
                 Priority::Control => self.place(now, Lane::UrgentReceipt, 0, luck),

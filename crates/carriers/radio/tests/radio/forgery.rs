@@ -229,7 +229,7 @@ fn among_many_guesses_even_the_right_answer_counts_only_after_its_poll() {
         let text = rig.send(0, 1, Kind::Normal, 40);
         rig.run(secs(21));
         for guess in 0..guesses {
-            let answer = [&[0x04, 0x05, 0x80][..], &guess.to_be_bytes(), &[0; 2]].concat();
+            let answer = [&[0x04, 0x05][..], &guess.to_be_bytes(), &[0; 3]].concat();
             rig.inject(0, rig.as_insider(&answer));
         }
         assert!(rig.run_until(secs(60), |rig| rig.wait_of(text).is_some()));

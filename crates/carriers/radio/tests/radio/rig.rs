@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::{Bundle, BundleId, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
 use harbor_carrier::{Contact, SegmentId};
 use harbor_physics::{AirEvent, Ether, Profile, Transmission};
-use harbor_radio::{Atlas, ModemEvent, Radio, WIRE_VERSION};
+use harbor_radio::{Atlas, ModemCommand, ModemEvent, Radio, WIRE_VERSION};
 use harbor_region::{Channel, ChannelId, ModemKind, Node, NodeId, NodeKeys, NodeKind, Plan, Region, Site};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -270,6 +270,14 @@ impl Rig {
         let (now, channel) = (self.now, self.modems(node)[0].0);
         self.radio(node).handle_modem(now, channel, ModemEvent::Heard(frame));
         self.drive(node);
+    }
+
+    /// Puts a frame on the air from a dead node's place, on its first channel.
+    pub fn shout(&mut self, node: usize, frame: Bytes) {
+        let (channel, member) = self.modems(node)[0];
+        let air = &mut self.airs[channel.index()];
+        air.set_power(self.now, member, true);
+        air.handle(self.now, member, ModemCommand::Transmit(frame));
     }
 
     pub fn run(&mut self, span: Duration) {

@@ -2,10 +2,13 @@
 
 use std::f64::consts::TAU;
 
+use bytes::Bytes;
 use harbor_bundle::{BundleId, Kind};
 use harbor_region::ModemKind;
 
 use crate::rig::{MODEMS, Rig, region, secs};
+
+const NOISE: &[u8] = &[7; 12];
 
 /// Nodes 0 and 1 hear everyone. The others stand round them, and each is hidden from the far side.
 fn town(members: usize, kind: ModemKind, seed: u64) -> Rig {
@@ -108,4 +111,57 @@ fn nobody_goes_on_waiting_for_the_old_texts_of_a_member_that_has_died() {
     let silent_laps =
         rig.frames[before..].windows(2).filter(|two| two[1].start - two[0].end > secs(1)).count();
     assert!(silent_laps < 15, "{silent_laps}");
+}
+
+fn all_in_earshot(kind: ModemKind) -> Rig {
+    let mut region = region(&[&Vec::from_iter(0..152)]);
+    region.equip(kind);
+    let mut rig = Rig::new(region, 1);
+    rig.run(secs(90));
+    rig
+}
+
+/// Whether each of these houses gets a bundle through, while node 1's place sends the frame every second.
+fn is_heard_through(mut rig: Rig, frame: &Bytes, kind: Kind) -> bool {
+    rig.kill(1);
+    let interrupt = |rig: &mut Rig| {
+        rig.shout(1, frame.clone());
+        rig.run(secs(1));
+    };
+    (0..12).for_each(|_| interrupt(&mut rig));
+    [30, 61, 92, 123, 140].into_iter().all(|house| {
+        let id = rig.send(house, 0, kind, 60);
+        (0..120).any(|_| {
+            interrupt(&mut rig);
+            rig.wait_of(id).is_some()
+        })
+    })
+}
+
+#[test]
+fn a_request_that_is_replayed_more_than_once_a_lap_shuts_out_no_emergency_where_all_hear_each_other() {
+    for modem in [ModemKind::Sx1262, ModemKind::MeshCore] {
+        let mut rig = all_in_earshot(modem);
+        let before = rig.frames.len();
+        (0..30).for_each(|_| _ = rig.send(2, 0, Kind::Emergency, 60));
+        rig.finish(secs(300));
+        let request = rig.frames[before].frame.clone();
+        rig.run(secs(100));
+        assert!(is_heard_through(rig, &request, Kind::Emergency), "{modem:?}");
+    }
+}
+
+#[test]
+fn noise_that_comes_more_than_once_a_lap_shuts_out_no_text_where_all_hear_each_other() {
+    let mut rig = all_in_earshot(ModemKind::Sx1262);
+    rig.garbles = |_, frame| frame == NOISE;
+    assert!(is_heard_through(rig, &Bytes::from_static(NOISE), Kind::Normal));
+}
+
+#[test]
+#[should_panic(expected = "a text never left")]
+fn known_issue_steady_noise_shuts_out_no_text_among_hidden_members() {
+    let mut rig = town(152, ModemKind::Sx1262, 1);
+    rig.garbles = |_, frame| frame == NOISE;
+    assert!(is_heard_through(rig, &Bytes::from_static(NOISE), Kind::Normal), "a text never left");
 }
