@@ -33,7 +33,7 @@ A second model gave each a test that is expected to fail. All proved real, and t
 | An uncovered evacuee's home and all its heirs lose their disks, so mail waits for her shelter's refresh | 25 minutes | If she is covered, 1 s | `known_issue_a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` |
 | A cut in fiber parts her from all of those, and mail from her own side waits | 52 s. When the same cut comes again, 1 s | If she is covered, 1 s | `known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side` |
 | An origin learns only at its first repair that she is beyond the air | None of 20 long texts counts as excess | If she is covered, 17 do | `known_issue_a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` |
-| Over 8,192 free keys narrow gossip, and it never widens while one linked node stays up | She is still uncovered an hour after every other node was wiped | A covered key | `known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten` |
+| Over 8,192 free keys narrow gossip, and it never widens while one linked node stays up | She is still uncovered an hour after every other node was wiped | If the last node is wiped too, she is covered again (tried once) | `known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten` |
 
 The last four run on the nodes' rig, with no modem, so no change to the radio can move them. A node's status doesn't give the breadth of gossip, so the last test reads it from what the origin charges. If that charge is fixed first, the test will need another sign.
 
