@@ -100,3 +100,10 @@ fn a_bundle_keeps_a_custodian_when_a_disk_fills_after_two_were_corrupted() {
 fn a_file_that_its_sender_left_behind_does_not_wait_for_a_full_heir() {
     play_open("92000610");
 }
+
+/// All of its clocks are true. The sender's app is put back to before its first text, and is not told so.
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_texts_keep_their_order_when_their_sender_is_put_back_unnoticed() {
+    play_open("93400179");
+}
