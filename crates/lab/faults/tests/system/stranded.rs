@@ -101,9 +101,9 @@ fn a_file_that_its_sender_left_behind_does_not_wait_for_a_full_heir() {
     play_open("92000610");
 }
 
-/// All of its clocks are true. The sender's app is put back to before its first text, and is not told so.
+/// All of its clocks are true. The sender's app is restored to before its first text.
 #[test]
 #[should_panic(expected = "placed out of send order")]
-fn known_issue_texts_keep_their_order_when_their_sender_is_put_back_unnoticed() {
+fn known_issue_texts_keep_their_order_when_their_sender_is_restored() {
     play_open("93400179");
 }
