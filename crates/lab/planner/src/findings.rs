@@ -102,11 +102,11 @@ impl Findings {
     /// The file to write. A site that gets a modem, and states no antenna, has the one that is in the list of parts.
     pub fn survey(&self) -> Survey {
         let mut survey = Survey { region: self.region(), ..self.ground.survey.clone() };
-        for (index, channel) in survey.region.channels.iter().enumerate() {
-            let old = self.ground.region().channels.get(index).filter(|_| !self.is_designed());
-            for site in
-                channel.members.iter().filter(|site| old.is_none_or(|old| !old.members.contains(site)))
-            {
+        for site in survey.region.node_ids() {
+            let modems =
+                |region: &Region| region.channels.iter().filter(|it| it.members.contains(&site)).count();
+            let built = if self.is_designed() { 0 } else { modems(self.ground.region()) };
+            if modems(&survey.region) > built {
                 survey.premises[site.index()].antenna.get_or_insert(Antenna::USUAL);
             }
         }

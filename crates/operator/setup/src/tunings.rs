@@ -24,6 +24,8 @@ const MOST_DBM: u8 = 22;
 const PATH_LOSS_EXPONENT: f64 = 3.5;
 /// What each step of the spreading factor adds to a receiver's sensitivity.
 const DB_A_FACTOR: f64 = 2.5;
+/// Two ranges that follow from equal link budgets may differ by this share in floating point.
+const ROUNDING: f64 = 1e-9;
 /// A chirp's skirts and a crystal's drift spill past its nominal width, so a channel is kept this
 /// many times its width inside its sub-band.
 const GUARDED_WIDTH: f64 = 1.2;
@@ -325,6 +327,14 @@ impl Frequency {
         let (power_dbm, kept) = (self.most_dbm(antenna)?, self.kept_range(antenna));
         let usual = self.settings.iter().find(|setting| setting.reach * kept >= reach)?;
         Some(Setting { tuning: Tuning { power_dbm, ..usual.tuning }, ..*usual })
+    }
+
+    /// The fastest lawful setting that carries as far as `old` with no more power. A built site may keep its power low
+    /// for an antenna, a modem or a battery that the region file says nothing of.
+    pub fn in_place_of(&self, old: &Tuning, antenna: Antenna) -> Option<Setting> {
+        let power_dbm = self.most_dbm(antenna)?.min(old.power_dbm);
+        let lowered = |usual: &Setting| Setting { tuning: Tuning { power_dbm, ..usual.tuning }, ..*usual };
+        self.settings.iter().map(lowered).find(|new| range_scale(&new.tuning, old) >= 1.0 - ROUNDING)
     }
 }
 

@@ -11,8 +11,6 @@ use crate::ground::{Ground, INTERFERENCE_REACH};
 
 /// With fewer, one loss would cut a house off.
 const WAYS_OUT: usize = 2;
-/// Two ranges that follow from equal link budgets may differ by this share in floating point.
-const ROUNDING: f64 = 1e-9;
 
 pub struct Tuner<'a> {
     ground: &'a Ground,
@@ -158,12 +156,11 @@ impl<'a> Tuner<'a> {
     /// It gets a setting that carries as far as `tuning` does.
     fn add_on_free_frequency(&self, region: &mut Region, mut part: Channel, tuning: &Tuning) -> Option<()> {
         let (antenna, permit) = (self.ground.antenna_of(&part.members), self.ground.permit_of(&part.members));
-        let reach = (1.0 - ROUNDING) * range_scale(tuning, &self.spectrum.default);
         part.name = region.unused_name(*part.members.first_chunk()?);
         let range_km = part.range_km;
         part.range_km = range_km.map(|km| INTERFERENCE_REACH * km);
         let on = |frequency: &harbor_setup::Frequency| {
-            Some(frequency.fastest(reach, antenna)?.applied_to(part.clone()))
+            Some(frequency.in_place_of(tuning, antenna)?.applied_to(part.clone()))
         };
         region.channels.push(Channel { range_km, ..self.spectrum.first_free(region, permit, on)? });
         Some(())

@@ -33,14 +33,19 @@ fn exposed(region: &Region) -> Vec<(NodeId, Vec<NodeId>)> {
 }
 
 #[test]
-fn a_busy_channel_is_split_with_the_same_modems_and_every_house_keeps_two_ways_out() {
-    let given = towns(2, 4.0, None);
+fn a_busy_channel_is_split_with_the_same_modems_and_power_and_every_house_keeps_two_ways_out() {
+    let mut given = towns(2, 4.0, None);
+    for channel in &mut given.region.channels {
+        channel.equip(ModemKind::Sx1262, channel.lora().map(|it| Tuning { power_dbm: 14, ..it }));
+    }
     let found = findings(given.clone(), &[], for_nothing(Some(true)));
     let planned = written(&found).region;
     let ports = |region: &Region| {
         Vec::from_iter(region.nodes.iter().flat_map(|node| &node.site.modems).map(|it| it.port.clone()))
     };
     assert!(planned.channels.len() > 2 && ports(&planned) == ports(&given.region), "{:?}", verdict(&found));
+    assert!(planned.channels.iter().all(|channel| channel.lora().is_some_and(|it| it.power_dbm == 14)));
+    assert_eq!(found.survey().premises, given.premises, "no antenna is made up for a modem that is there");
     assert_eq!(exposed(&planned), exposed(&given.region));
     assert!(found.best().waits().text_p99_s < found.today.waits().text_p99_s);
     assert!(verdict(&found).concat().contains("--renumber") && page(&found).contains("--renumber"));
