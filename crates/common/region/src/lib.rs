@@ -36,7 +36,7 @@ pub use districts::Districts;
 pub use input::FileError;
 pub use key_file::{KeyFile, Roll, SpareFile};
 pub use keys::{NodeKeys, PairKey, PublicKey};
-pub use likeness::{retuned, same_channel, same_link};
+pub use likeness::{parts_neighbours, retuned, same_channel, same_link};
 pub use map::{
     Alerter, Channel, ChannelId, Desk, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Window,
 };

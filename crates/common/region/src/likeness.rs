@@ -51,6 +51,23 @@ pub fn retuned<'a>(
     })
 }
 
+/// Whether `new` retunes or splits a channel of this node, so that the plan must cross it before it is taken up.
+pub fn parts_neighbours(node: NodeId, old: &[Channel], new: &[Channel]) -> bool {
+    let is_split = |(id, whole): (ChannelId, &Channel)| {
+        same_channel(id, old, new).is_some_and(|rest| {
+            let has_left =
+                |member| whole.members.contains(member) && !new[rest.index()].members.contains(member);
+            new.iter().any(|part| {
+                part.members.len() > 1
+                    && part.members.iter().all(has_left)
+                    && old.iter().all(|other| other.name != part.name)
+            })
+        })
+    };
+    retuned(node, old, new).next().is_some()
+        || (0..).map(ChannelId).zip(old).filter(|(_, it)| it.members.contains(&node)).any(is_split)
+}
+
 /// Pairs old with new, the lowest rank first, and uses each once.
 fn partner<Rank: Ord, Id: Copy + Ord>(id: Id, mut ranked: Vec<(Rank, Id, Id)>) -> Option<Id> {
     ranked.sort();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use harbor_region::{KeyFile, NodeId, OperatorId, Plan, PlanError, retuned};
+use harbor_region::{KeyFile, NodeId, OperatorId, Plan, PlanError, parts_neighbours};
 
 use crate::Config;
 use crate::data::spare;
@@ -150,7 +150,7 @@ impl Chosen {
             .plan
             .node_with(&key.keys)
             .filter(has_modem)
-            .is_some_and(|me| retuned(me, old, new).next().is_some())
+            .is_some_and(|me| parts_neighbours(me, old, new))
         {
             let (installed, passed_on) = (Some(offered), Some(running.signed));
             return Ok(Self { running: self.running.clone(), installed, fault: None, passed_on });

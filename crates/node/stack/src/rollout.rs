@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Contact, SegmentId};
-use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan, retuned};
+use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan, parts_neighbours, retuned};
 
 /// A new plan restarts the radios, so they get this long to pass it on first.
 const PASS_ON: Duration = Duration::from_secs(15);
@@ -148,7 +148,7 @@ impl Rollout {
             return;
         }
         let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.region.channels);
-        let retunes = retuned(self.me, &old, &new.region.channels).next().is_some();
+        let retunes = parts_neighbours(self.me, &old, &new.region.channels);
         self.waiting = Some((now + if retunes { PASS_ON_BEFORE_RETUNING } else { PASS_ON }, signed));
     }
 

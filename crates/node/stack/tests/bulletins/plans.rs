@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::BulletinRequest::Publish;
-use harbor_region::{Node, NodeKind, OperatorKey, Region};
+use harbor_region::{Channel, Node, NodeId, NodeKind, OperatorKey, Region};
 
 use crate::net::{DEAF_BPS, Net, chain, operator, plan, sign};
 
@@ -80,6 +80,22 @@ fn a_tuning_that_reaches_nobody_falls_back_until_a_better_one_comes() {
     net.run(3 * HOUR_S);
     assert_eq!((net.serials(), rates(&net)), (vec![3; 3], vec![4000; 2]));
     assert!(net.status(1).plan_problems.is_empty());
+}
+
+#[test]
+fn a_plan_that_splits_a_channel_has_time_to_cross_it_first() {
+    let mut region = chain(4);
+    region.channels.truncate(1);
+    region.channels[0].members = (0..4).map(NodeId).collect();
+    let mut net = Net::new(&region);
+    let members = region.channels[0].members.split_off(2);
+    region.channels.push(Channel { name: "part".into(), members, ..region.channels[0].clone() });
+    // This rig's air joins only pairs.
+    (0..4).for_each(|node| net.ask(node, Publish(sign(&region, 2))));
+    net.run(280);
+    assert_eq!(net.serials(), [1; 4]);
+    net.run(40);
+    assert_eq!(net.serials(), [2; 4]);
 }
 
 #[test]
