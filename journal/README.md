@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [radio-link](radio-link.md): Batches on the radio link
 - [channel-access](channel-access.md): Who speaks next on a channel
 - [rounds](rounds.md): Taking turns where a hub hears every member
+- [beat](beat.md): Ending long turns together where no member hears all others
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other
 - [turns](turns.md): Whose texts go next on a crowded channel
 - [short-frames](short-frames.md): Shortening the frames around an emergency

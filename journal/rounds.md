@@ -63,3 +63,8 @@ In `pests` it was 8.1, 10.2 and 11.4 s, against 5.7, 6.1 and 11.5 s. That may be
 - **An RNode's lap is 15 s on the grid.** With the others' thresholds it found crowds in an ordinary storm, and its p90 went from 9 to 23 s.
 - **Long turns for any crowd of urgent receipts.** A pest's flagged junk travels in that lane, and took real emergencies' p99 to 14 s.
 - **Urgent receipts always in rounds** took their p99 on the grid from 27 to 37 s.
+
+## A lone call behind long turns
+
+In `a_caller_hears_within_a_minute_although_emergencies_leave_no_lull`, four of seven members have deep queues. A call waited for a lap of their long turns, 16 s, and its caller heard after 62 s.
+An emergency that comes during a long turn now tries the open slot after it, which gave 1 s and 46 s. That applies only to rings of up to 16 slots, as on a large one many would collide there. It was not tried on those.

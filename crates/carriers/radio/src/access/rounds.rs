@@ -239,12 +239,23 @@ impl Rounds {
                 >= claim.misses.min(MOST_RETRIES).saturating_sub(self.exchanges / RECENT_EXCHANGES)
     }
 
+    /// A new emergency waits for one long turn, and not for a lap of them. On a large ring too many would try that at once.
+    fn came_in_long_turn(&self, now: Instant, claim: Claim) -> bool {
+        let Round { last_sender, since } = self.rounds[round_of(Lane::Emergency)];
+        self.ring.slots <= WINDOW_SLOTS
+            && self.is_after_answer
+            && last_sender != self.me
+            && !self.may_go_on(now, Lane::Emergency)
+            && claim.due >= Due::at(since)
+    }
+
     /// A turn that loss has spoiled doesn't wait for a whole round.
     fn turn_slot(&self, now: Instant, lane: Lane, claim: Claim, luck: u32) -> u32 {
         match claim.misses {
             0 if self.rounds[round_of(lane)].last_sender == self.me && self.may_go_on(now, lane) => {
                 NEXT_TURN_SLOT
             }
+            0 if lane == Lane::Emergency && self.came_in_long_turn(now, claim) => OPEN_SLOT,
             1..=MOST_RETRIES if self.exchanges < RECENT_EXCHANGES && self.may_go_early(claim, luck) => {
                 OPEN_SLOT
             }

@@ -168,7 +168,11 @@ fn a_caller_hears_within_a_minute_although_emergencies_leave_no_lull() {
         outcome.history.iter().rfind(|it| is_it(&it.what)).map(|it| it.at.as_secs())
     };
     assert!(last(|what| matches!(what, What::Shown { .. })) > Some(200));
-    assert!(matches!(last(|what| matches!(what, What::Answered { .. })), Some(..120)));
+    let [called, answered] = [
+        last(|what| matches!(what, What::Called { .. })),
+        last(|what| matches!(what, What::Answered { .. })),
+    ];
+    assert!(matches!(answered, Some(..120)), "shown at {called:?}, and answered at {answered:?}");
 }
 
 /// Four of its five dispatchers never look, two of them call, and the radios have 1% of the air.
