@@ -32,6 +32,12 @@ Once `whole.rs` restored callers too, 13 of 150 seeds failed. No desk lacked a w
 
 One seed of 600 then lost a word for good, when its desk and that gateway were both restored. The gateway had no mirror for its calls: it chose one only when routes changed, and had done so a moment before it had a mirror for mail. It now looks again when that changes.
 
+## Closed calls
+
+At first a closed call was no kin, so a desk that was off never got words that another desk had closed meanwhile. Treating closed calls as open ones would send every caller's old calls after her new one.
+So a gateway now offers them to its own apps, which takes no air, and an app takes one only if the two were open at the same time. One is sent on only to follow a dispatcher whose desk was a stop of it and never showed it.
+The time of a close is by its dispatcher's clock. A fast one can bring a desk a call that it didn't need. A slow one can keep two calls apart, but only if the earlier is closed.
+
 ## What is left
 
 An app whose folder was put back unnoticed doesn't ask all desks. Its new call finds the old one only if it is tried at a desk that has been a stop of that, which is the rule from the same gateway.

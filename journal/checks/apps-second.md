@@ -29,7 +29,7 @@ In 18 more the reader cleared the conversation after the third text, and 13 went
 
 All 36 runs then passed.
 
-**A restored caller's new call can be closed unseen by the desk that holds her first.** Closed calls are no kin, so a desk that was off meanwhile never gets those words. A person has read and closed them, and her app shows both stages truly. We left it, and documented it.
+**A restored caller's new call could be closed unseen by the desk that holds her first.** Closed calls were no kin, so a desk that was off meanwhile never got those words. That is [now fixed](../calls-under-two-names.md#closed-calls).
 
 ## What held
 

@@ -84,6 +84,49 @@ fn they_bring_no_call_that_is_closed_or_days_old_or_had_no_name() {
     }
 }
 
+/// The far desk closes her new words, or the whole row. The near one comes back at its own gateway or at another, or days later.
+#[test]
+fn her_first_desk_gets_them_though_another_closed_them_while_it_was_off() {
+    let (new, all) = (&WORDS[2..], &WORDS[..]);
+    for (closed, gateway, days) in [(new, 2, 0), (all, 2, 0), (new, 4, 0), (all, 4, 0), (new, 2, 4)] {
+        let (mut county, [near, middle, far, ana]) = long_county();
+        let backup = county.back_up(ana);
+        take_two_words(&mut county, ana, near);
+        county.stop(near);
+        county.restore(ana, backup);
+        county.go(ana, 0);
+        county.call(ana, WORDS[2]);
+        county.stop(ana);
+        closed.iter().for_each(|words| county.try_mark(far, words, Mark::Closed, true).unwrap());
+        county.run_s(60);
+        county.gateways_ahead = std::time::Duration::from_secs(days * 86_400);
+        county.apps.iter_mut().for_each(|app| app.wall_ahead = county.gateways_ahead);
+        county.go(near, gateway);
+        county.sit(near, 5);
+        assert_eq!(county.thread(near, WORDS[0]), WORDS, "{closed:?}, {gateway}, {days}");
+        for words in WORDS {
+            assert_eq!(county.standing(near, words), county.standing(far, words));
+        }
+        assert_eq!(county.standing(near, WORDS[2]), by(Stage::Closed, "Maria"));
+        assert!(county.log(middle).is_empty());
+    }
+}
+
+/// A restored app's calls are sought at every desk, so each desk's gateway has both.
+#[test]
+fn a_call_that_was_closed_before_her_next_began_stays_apart_from_it() {
+    let (mut county, [near, _, far, ana]) = long_county();
+    let backup = county.back_up(ana);
+    for (gateway, desk, words) in [(2, near, "Smoke"), (0, far, "Flood")] {
+        county.restore(ana, backup.clone());
+        county.go(ana, gateway);
+        county.call(ana, words);
+        county.mark(desk, words, Mark::Closed);
+        county.run_s(10);
+    }
+    assert_eq!([near, far].map(|who| county.log(who).len()), [1, 1]);
+}
+
 /// Leaves the hall with only what 0.4.0 kept of these taken words: a record of each by itself.
 fn as_kept_by_version_4(county: &mut County, holder: usize) {
     let dispatcher: [u8; 8] = *county.plan.region.desks[0].key.first_chunk().unwrap();

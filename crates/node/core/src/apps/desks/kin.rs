@@ -4,31 +4,55 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_calls::{Call, MOST_WORDS, Name};
+use harbor_calls::{Call, MOST_WORDS, Name, Stop};
 
 use super::Desks;
 use crate::context::Context;
 
-/// The table's calls by their [clues](harbor_bundle::Call::clues).
+/// A caller's closed calls must not crowd out her open ones, so there are two indexes.
 #[derive(Default)]
 pub struct Kin {
+    present: Index,
+    /// As if every call were still open.
+    ever: Index,
+}
+
+/// The table's calls by their [clues](harbor_bundle::Call::clues).
+#[derive(Default)]
+struct Index {
     clues: BTreeMap<Name, BTreeSet<u64>>,
     calls: BTreeSet<(u64, Name)>,
 }
 
 impl Kin {
-    pub fn set(&mut self, name: Name, clues: BTreeSet<u64>) {
+    pub fn set(&mut self, name: Name, call: &Call, is_open: bool) {
+        self.present.set(name, harbor_bundle::Call::clues(call, is_open));
+        self.ever.set(name, harbor_bundle::Call::clues(call, true));
+    }
+
+    pub fn remove(&mut self, name: Name) {
+        self.present.remove(name);
+        self.ever.remove(name);
+    }
+
+    pub fn of(&self, name: Name) -> BTreeSet<Name> {
+        &self.present.of(name) | &self.ever.of(name)
+    }
+}
+
+impl Index {
+    fn set(&mut self, name: Name, clues: BTreeSet<u64>) {
         self.remove(name);
         self.calls.extend(clues.iter().map(|&clue| (clue, name)));
         self.clues.insert(name, clues);
     }
 
-    pub fn remove(&mut self, name: Name) {
+    fn remove(&mut self, name: Name) {
         self.clues.remove(&name).into_iter().flatten().for_each(|clue| _ = self.calls.remove(&(clue, name)));
     }
 
     /// Enough for a whole call whose every word was kept apart.
-    pub fn of(&self, name: Name) -> BTreeSet<Name> {
+    fn of(&self, name: Name) -> BTreeSet<Name> {
         let sharers = |&clue| self.calls.range((clue, [0; 8])..=(clue, [u8::MAX; 8])).take(MOST_WORDS);
         let all = self.clues.get(&name).into_iter().flatten().flat_map(sharers);
         all.map(|&(_, kin)| kin).filter(|&kin| kin != name).collect()
@@ -37,15 +61,25 @@ impl Kin {
 
 impl Desks {
     pub(super) fn gather_kin<D>(&mut self, cx: &Context<D>, name: Name) {
+        let present = self.table.kin.present.of(name);
         for (shown, kin) in self.table.kin.of(name).into_iter().flat_map(|kin| [(name, kin), (kin, name)]) {
-            let [Some(call), Some(_)] = [shown, kin]
+            let [Some(call), Some(other)] = [shown, kin]
                 .map(|name| self.table.exactly(name).filter(|it| it.is_member()).map(|it| it.call()))
             else {
                 continue;
             };
             let showing = call.stops.keys().filter(|stop| call.shown_at.contains(&stop.desk));
-            // A desk's other gateways get it only if an app there keeps it.
-            let stops = showing.filter(|&&stop| call.has_been_to(stop)).map(|&stop| (stop, 0)).collect();
+            let is_due = |stop: &&Stop| match present.contains(&shown) || present.contains(&kin) {
+                // A desk's other gateways get it only if an app there keeps it.
+                true => call.has_been_to(**stop),
+                // Once either is closed it goes to no further desk, and only follows one that has missed it.
+                false => {
+                    self.places.contains(stop)
+                        && !other.shown_at.contains(&stop.desk)
+                        && other.stops.keys().any(|it| it.desk == stop.desk)
+                }
+            };
+            let stops = showing.filter(is_due).map(|&stop| (stop, 0)).collect();
             self.table.edit(cx, kin, |replica| replica.change(&Call { stops, ..Call::default() }));
             self.staff.offer_kin(&self.table, shown, kin);
         }

@@ -30,8 +30,8 @@ struct Attachment {
     shows: bool,
     /// What the app is known to have, once it has said.
     has: Option<BTreeMap<Name, Digest>>,
-    /// Each call that it has been offered as another's kin, and that other.
-    offered: BTreeSet<(Name, Name)>,
+    /// Each call that it has been offered as another's kin, that other, and whether each was open.
+    offered: BTreeSet<(Name, Name, [bool; 2])>,
 }
 
 impl Attachment {
@@ -94,8 +94,8 @@ impl Staff {
                 offered.clear();
             }
             if has.as_ref().is_some_and(|has| has.contains_key(&of) && !has.contains_key(&name))
-                && let Some(entry) = table.exactly(name)
-                && offered.insert((name, of))
+                && let Some((entry, other)) = table.exactly(name).zip(table.exactly(of))
+                && offered.insert((name, of, [entry.is_open, other.is_open]))
             {
                 self.outputs.push_back((*app, ToDesk::Kin { of, name, call: entry.call().clone().into() }));
             }

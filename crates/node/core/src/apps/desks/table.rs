@@ -233,7 +233,7 @@ impl Table {
         let (Some(entry), plan) = (self.entries.get_mut(&name), cx.routes.graph().plan()) else { return };
         let keeper = entry.call().keeper().filter(|_| entry.call().needs_person(plan));
         entry.is_open = entry.call().is_open(plan);
-        self.kin.set(name, harbor_bundle::Call::clues(entry.call(), entry.is_open));
+        self.kin.set(name, entry.call(), entry.is_open);
         if keeper != entry.need.map(|(keeper, _)| keeper) {
             entry.need = keeper.map(|keeper| (keeper, cx.now));
         }

@@ -1,7 +1,10 @@
 //! Taking in a gateway's copy of a call, which may belong with one that this dispatcher has under another name.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use harbor_bundle::Instant;
-use harbor_calls::{Call, Name, Source};
+use harbor_calls::{Call, Name, Source, Word};
 
 use super::Client;
 use super::desk::Opened;
@@ -50,6 +53,11 @@ impl<S: Storage> Client<S> {
                 Some((self.age_of_word(now, name, word, &opened, Cause::Gateway), opened))
             }))
         });
+        let have_overlapped = {
+            let [one, other] = [(calls[0], &ours), (calls[1], &theirs)]
+                .map(|(call, words)| self.ages_while_open(now, call, words));
+            one.start() <= other.end() && other.start() <= one.end()
+        };
         let first_of = |word: &Opened| word.text.follows.unwrap_or(word.id);
         let number = |word: &Opened| self.number_caller(word, word.is_nameless());
         // Under two keys for calls she has two numbers, so those calls are shown side by side.
@@ -60,9 +68,26 @@ impl<S: Storage> Client<S> {
         ours.iter().any(|(our_age, one)| {
             theirs.iter().any(|(age, other)| {
                 first_of(one) == first_of(other)
-                    || *our_age.max(age) < Draft::DEFAULT_LIFETIME && may_be_hers(one, other)
+                    || have_overlapped
+                        && our_age.abs_diff(*age) < Draft::DEFAULT_LIFETIME
+                        && may_be_hers(one, other)
             })
         })
+    }
+
+    /// From how long ago a call was last open to how long ago it began. No close precedes a word, whatever its clock read.
+    fn ages_while_open(
+        &self,
+        now: Instant,
+        call: &Call,
+        words: &[(Duration, Opened)],
+    ) -> RangeInclusive<Duration> {
+        let since_close = call.words.values().map(Word::marks).map(|marks| match self.mark_of(&marks) {
+            Mark::Closed => Duration::from_secs(self.reckoned_s(now).saturating_sub(marks.unix_s()).into()),
+            _ => Duration::ZERO,
+        });
+        let ages = || words.iter().map(|&(age, _)| age);
+        ages().chain(since_close).min().unwrap_or_default()..=ages().max().unwrap_or_default()
     }
 
     /// The call here that a gateway's is, or is part of.
