@@ -46,6 +46,13 @@ By the code, a relay that restarts leaves its older texts out of its manifests, 
 
 Not tried: a hub that is deaf and still sends, and the beat on channels with no hub, whose code was only read.
 
+## Fault seeds
+
+Of 150 fresh seeds, one failed: in 77100053 no disk held a file as its custodian. Its origin had released it, unsent, on a foreseen receipt. The timeline suggests that its sender had sealed it again after a restore, and that the receipt answered the first envelope.
+The audit knew nothing of such releases. It now excuses a bundle once an app has made the very receipt that was foreseen for it. The rules that demand each message be shown are unchanged, and the trial passes them.
+
+In that trial a repair of the same file also went back and forth among three gateways about every 30 s, for several minutes. That was not traced.
+
 ## Changed tests
 
 | change | ruling |

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::app::{Submit, ToApp, ToNode};
-use harbor_bundle::{BundleId, Call, Envelope, Mailbox};
+use harbor_bundle::app::{ReceiptPrint, Submit, ToApp, ToNode};
+use harbor_bundle::{BundleId, Call, Envelope, Kind, Mailbox};
 use harbor_node::{bundles_in_custody, mirrored_bundles};
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_scenario::MessageId;
@@ -38,6 +38,9 @@ pub struct Audit<'a> {
     mirrored_until: BTreeMap<(NodeId, Name), Duration>,
     expiries: BTreeSet<(Duration, Name)>,
     trail: Trail,
+    /// The bundles that each foreseen receipt releases, and the receipts that apps have made.
+    foreseen: BTreeMap<ReceiptPrint, BTreeSet<Name>>,
+    receipts: BTreeSet<ReceiptPrint>,
     deliveries: BTreeMap<(NodeId, u64), Name>,
     mailboxes: BTreeSet<Mailbox>,
     /// A node may readdress a call to a colleague of its dispatcher, or send a train for some texts. Each such form,
@@ -87,6 +90,8 @@ impl<'a> Audit<'a> {
             mirrored_until: BTreeMap::new(),
             expiries,
             trail,
+            foreseen: BTreeMap::new(),
+            receipts: BTreeSet::new(),
             deliveries,
             mailboxes,
             forms,
@@ -118,6 +123,28 @@ impl<'a> Audit<'a> {
             }
         }
         self.trail
+    }
+
+    /// A foreseen receipt is its sender's release. It may answer another envelope of the same message.
+    fn match_receipts(&mut self, packet: &ToNode) {
+        let mut prints = Vec::new();
+        match packet {
+            ToNode::Submit(it) if matches!(it.envelope.kind, Kind::Receipt | Kind::UrgentReceipt) => {
+                prints.push(ReceiptPrint::of(it.envelope.id()));
+                self.receipts.extend(&prints);
+            }
+            ToNode::Foresee(foresight) => {
+                for (print, places) in &foresight.receipts {
+                    let covered = &foresight.messages[places.start.into()..places.end.into()];
+                    self.foreseen.entry(*print).or_default().extend(covered.iter().map(|&id| name(id)));
+                    prints.extend(self.receipts.get(print));
+                }
+            }
+            _ => {}
+        }
+        for print in prints {
+            self.foreseen.remove(&print).into_iter().flatten().for_each(|bundle| self.excuse(bundle));
+        }
     }
 
     fn is_mirrored(&self, ward: NodeId, bundle: Name) -> bool {
@@ -194,6 +221,7 @@ impl Tap for Audit<'_> {
             self.expiries
                 .insert((at + envelope.lifetime.duration().saturating_sub(*age), name(envelope.id())));
         }
+        self.match_receipts(packet);
         match packet {
             ToNode::Attach(attach) => _ = self.mailboxes.insert(attach.key.mailbox(attach.home)),
             ToNode::Submit(Submit { envelope, train: Some(train), .. }) => {
