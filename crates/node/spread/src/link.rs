@@ -59,6 +59,12 @@ impl Link {
         }
     }
 
+    /// A session can outlast a change of plan, and its far end then doesn't say again which alerts it lacks.
+    pub fn carry_on(&mut self, earlier: &Self) {
+        let owed = earlier.owed.iter().map(|(_, fountain)| &fountain.bulletin);
+        owed.filter(|bulletin| bulletin.is_alert()).for_each(|alert| self.offer(alert));
+    }
+
     pub fn drive(&mut self, now: Instant) {
         if self.repeats_at.is_some_and(|at| at <= now) {
             (self.owes_summary, self.repeats_at) = (true, Some(now + self.pause));

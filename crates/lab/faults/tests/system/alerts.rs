@@ -61,3 +61,19 @@ fn an_alert_crosses_a_modem_whose_duty_emergencies_have_spent() {
     let has_crossed = history.iter().any(|event| matches!(event.what, What::Alerted { resident: CAI, .. }));
     assert!(has_crossed, "the alert has not crossed in 10 minutes");
 }
+
+/// Cai's gateway takes the plan up first, so it has said what it lacks before Ann's does.
+#[test]
+fn alerts_that_wait_for_a_slow_link_outlast_a_change_of_plan() {
+    for issued_s in (110..130).step_by(2) {
+        let mut story =
+            Story::new([0, 0], &[(0, 1, "carrier = 'satellite', rate_bps = 2400, delay_ms = 300")], &[]);
+        story.desks = vec![ANN, CAI];
+        story.at(100, Action::Publish { from: CAI, revoke: Vec::new() });
+        for number in 1..=8 {
+            let text = format!("Warning {number}. {}", "Zxq 7741 kvw, 0093 jjq: Pfh 5120 wqz. ".repeat(8));
+            story.at(issued_s, Action::Alert(Notice { id: MessageId::Number(number), from: ANN, text }));
+        }
+        story.play(HOUR_S, &["alert_unshown=0"]);
+    }
+}

@@ -48,6 +48,8 @@ pub struct Spread {
     hearsay: Assemblies,
     /// Those that are up.
     links: BTreeMap<Way, Link>,
+    /// Those that were up under the last plan, until they are reported afresh.
+    earlier_links: BTreeMap<Way, Link>,
     airs: BTreeMap<Way, (PortId, Air)>,
     express: Express,
     due: Vec<(Way, Urgency)>,
@@ -94,6 +96,7 @@ impl Spread {
             assemblies,
             hearsay,
             links,
+            earlier_links: BTreeMap::new(),
             airs,
             express: Express::default(),
             due,
@@ -140,7 +143,7 @@ impl Spread {
         if self.shelf.plans.serial() <= Some(graph.plan().serial) {
             self.shelf.follow(graph.plan());
         }
-        self.links.clear();
+        self.earlier_links = std::mem::take(&mut self.links);
         self.graph = graph;
         self.review(now);
     }

@@ -124,6 +124,7 @@ impl Rider for Spread {
         if self.graph.is_metered(port) {
             return self.answered.extend((state == ContactState::Up).then_some(way));
         }
+        let earlier = self.earlier_links.remove(&way);
         match state {
             ContactState::Up | ContactState::Suspect | ContactState::Foreign | ContactState::Unheard => {
                 self.links.entry(way).or_insert_with(|| {
@@ -132,6 +133,7 @@ impl Rider for Spread {
                     if self.shelf.clocks.own_s(now).is_some() {
                         link.tell_clock();
                     }
+                    earlier.inspect(|earlier| link.carry_on(earlier));
                     link
                 });
             }
