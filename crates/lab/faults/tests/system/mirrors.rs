@@ -1,7 +1,9 @@
 //! A backlog for the radio outlives its gateway, and is not sent twice.
 
+use std::time::Duration;
+
 use harbor_region::{LinkId, NodeId};
-use harbor_scenario::{Action, Paths};
+use harbor_scenario::{Action, DiskState, Paths, StartDisk};
 
 use crate::story::*;
 
@@ -43,4 +45,33 @@ fn a_gateway_that_comes_back_does_not_send_what_its_mirror_has() {
     story.outage(0, [25, 3 * HOUR_S - 200]);
     let [sent, doubled] = play(story);
     assert!(sent > TEXTS - 5 && doubled < 5, "{sent} {doubled}");
+}
+
+/// Ann's text waits for Bob at node 0, which loses its disk twice. Its mirror has had a copy from the start.
+fn lose_a_disk_twice(mirrors_disk: DiskState) {
+    let mut story = Story::new([0, 0], &[(0, 1, FIBER)], &[]);
+    story.at(10, Action::Move { resident: BOB, node: None });
+    story.send(20, [ANN, BOB], 1000);
+    story.at(25, Action::Move { resident: ANN, node: None });
+    story.at(30, Action::Disk { nodes: vec![NodeId(1)], state: mirrors_disk });
+    // This makes the mirror sync.
+    story.send(35, [CAI, BOB], 100);
+    for at_s in [200, 400] {
+        story.at(at_s, Action::Kill(vec![NodeId(0)]));
+        story.at(at_s + 5, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
+    }
+    story.at(500, Action::Disk { nodes: vec![NodeId(1)], state: DiskState::Healthy });
+    story.go(HOUR_S, BOB, 0);
+    story.play(24 * HOUR_S, &["unshown=0"]);
+}
+
+#[test]
+fn a_text_outlives_two_losses_of_its_gateways_disk() {
+    lose_a_disk_twice(DiskState::Healthy);
+}
+
+/// The mirror can take no new copy in place of the one that it has handed back.
+#[test]
+fn a_text_outlives_two_losses_of_its_gateways_disk_while_its_mirrors_hangs() {
+    lose_a_disk_twice(DiskState::Slow(Duration::from_secs(600)));
 }

@@ -243,7 +243,7 @@ impl Copies {
             if self.get_mut(ward, name).is_some_and(is_done)
                 && item.names().all(|name| !peer.owes(name) && self.get_mut(ward, name).is_some_and(is_done))
             {
-                self.remove(shelf.store, ward, item);
+                self.end_return(shelf.store, ward, item);
             }
         }
         let mut refused = Vec::new();
@@ -278,6 +278,19 @@ impl Copies {
         }
         if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
             self.answers.push((shelf.store.mark(), ward, ToWard { message, refused }));
+        }
+    }
+
+    /// The ward has it back. A hung disk takes no new copy of a message, so there the old one stays, and is found to be
+    /// owed again at the next meeting.
+    fn end_return<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
+        if !(store.stats().hung && matches!(item, Item::Message { .. })) {
+            return self.remove(store, ward, item);
+        }
+        for name in item.names() {
+            if let Some(copy) = self.get_mut(ward, name) {
+                (copy.is_owed, copy.was_sent_back) = (false, false);
+            }
         }
     }
 
