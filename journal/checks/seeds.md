@@ -45,3 +45,22 @@ Each has a line in [the known issues](../../docs/known-issues.md) and a test tha
 | --- | --- | --- |
 | 92000390 | A record at `gateway-0` was corrupt, and nothing had read it yet. Its mirror's disk was then full for a second, and the mirror dropped its copy, as the ward was in reach and "had" it. The audit was right. Had the ward been the origin, the message would have been lost | A mirror that needs room first asks for the row again, which makes the ward read it, and drops its copy only when that comes. `a_mirror_that_is_short_of_room_keeps_what_its_ward_can_no_longer_read` lost its text before |
 | 92000610 | The file's home was down when it was sent, so it was bound for an heir. That heir's 32 KiB were 65% full of a visitor's copies, and it refused the file 123 times. The home was back after six minutes, but a bundle's target changed only when it had no route | Mail that is refused goes to whoever is the keeper now. `mail_that_a_full_heir_refuses_goes_to_its_home_once_that_is_back` failed before. The heir could also have passed the file on, [as in 54005077](../bugs/bulk_never_reaches_radio.md), and now does |
+
+## Seeds from 96,000,001
+
+2,500 were played at 47e1a039, with every kind of fault, and 2,493 passed. A model traced two, with logs of each disk's holdings and of each link's bulletins. Both were real losses, and no check was changed. Their whole saved trials pass after the fixes.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 96000632 | The wrong clocks played no part. An alert waited at `gateway-1` for a link of 9,600 bit/s when that node took up a new plan, which made it forget what its links were owed. The session stayed up and the far end already ran that plan, so it never said again what it lacked | The alerts that a link is owed outlast the change. `alerts_that_wait_for_a_slow_link_outlast_a_change_of_plan` failed before |
+| 96000738 | A record at `gateway-0` was corrupt, and its mirror handed it back and dropped its copy. The mirror's disk had hung, so it got no new one. The new record was then corrupted too, and only the sender's repair saved the text | A mirror with a hung disk keeps what it has handed back. `a_text_outlives_two_losses_of_its_gateways_disk_while_its_mirrors_hangs` lost its text before. The price is that the message may be sent again at each meeting while the disk hangs |
+
+These failed later in the same run. Their saved trials were played again after the two fixes, and **none was traced**.
+
+| seed | what failed | after the fixes |
+| --- | --- | --- |
+| 96001570 | Message 40 could have arrived, and was never shown | It still fails |
+| 96001773 | An emergency with a lifetime of 300 s was called overdue within it. Its sender's clock was right, and its recipient's had been put right by four days 19 s before it was sent | It still fails |
+| 96002044 | At 524 s, no disk held a bundle as its custodian | It passes, which may be luck |
+| 96002081 | A text was placed out of order. Its sender was restored unnoticed, and both devices' clocks were wrong | It still fails |
+| 96002086 | At 2,430 s, no disk held a bundle as its custodian | It fails on another bundle. It passes on a build whose audit knows of foreseen receipts, which may be luck |
