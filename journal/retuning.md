@@ -30,7 +30,7 @@ The simulator, on the story's first 700 s, in seconds:
 | 103 channels | 7001 | 186 | Not by the end | Not by the end | 0.8 |
 
 Ranking by the mean was a wrong guess: it chose the 103, where the frequencies run out before every channel is split. The rank now adds the slowest channel's time, and puts the 90 forward.
-No whole `harbor plan` of the grid was run to its end, and the 90 were played on that one seed. The simulator has no interference between channels, and nobody has measured two channels that are half a MHz apart.
+No whole `harbor plan` of the grid was run to its end, and the 90 were played on that one seed. [A later run](checks/planner.md#the-grid), on a fresh seed and with the newer protocol, gave a p99 of 395 s. The simulator has no interference between channels, and nobody has measured two channels that are half a MHz apart.
 
 ## The floor
 
