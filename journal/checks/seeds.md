@@ -63,4 +63,4 @@ These failed later in the same run. Their saved trials were played again after t
 | 96001773 | An emergency with a lifetime of 300 s was called overdue within it. Its sender's clock was right, and its recipient's had been put right by four days 19 s before it was sent | It still fails |
 | 96002044 | At 524 s, no disk held a bundle as its custodian | It passes, which may be luck |
 | 96002081 | A text was placed out of order. Its sender was restored unnoticed, and both devices' clocks were wrong | It still fails |
-| 96002086 | At 2,430 s, no disk held a bundle as its custodian | It fails on another bundle. It passes on a build whose audit knows of foreseen receipts, which may be luck |
+| 96002086 | At 2,430 s, no disk held a bundle as its custodian | It passes since the audit knows of foreseen receipts, which may be luck |
