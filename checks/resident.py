@@ -18,6 +18,8 @@ from .wire import Wire
 
 PASSPHRASE = "correct horse battery\n"
 
+STAND_IN_END = "00" * 12
+
 
 class Resident:
     def __init__(self, program: Program, record: Record, name: str, home: Node) -> None:
@@ -151,6 +153,10 @@ class Resident:
         for conversation in self.script_lines("list"):
             for line in self.script_lines("list", conversation["key"]):
                 self._note(line, is_last_listing=True)
+
+    def knows_every_sender(self) -> bool:
+        """A stranger's emergency stands under a stand-in key, until her identity follows."""
+        return not any(it["key"].endswith(STAND_IN_END) for it in self.script_lines("list"))
 
     def _note(self, line: Json, is_last_listing: bool) -> Seen:
         content = line["text"]
