@@ -118,7 +118,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/moves-and-closed-apps](checks/moves-and-closed-apps.md): What a model found in the rules that send less or later, and its rulings on the changed tests
 - [checks/rounds-and-holders](checks/rounds-and-holders.md): How a model stalled rounds with noise and a dead hub, and what it tried on relays
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
-- [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three open bugs that a model traced in them
+- [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm

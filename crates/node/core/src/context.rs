@@ -42,19 +42,24 @@ impl<D: Disk> Context<'_, D> {
     /// No radio takes a text at once. But routes don't know of a store that absent people's mail has filled, and that must
     /// not close the way by its modem.
     fn may_wait_for_air(&mut self, to: Mailbox, journey: Journey) -> bool {
+        let journey = self.onward(to, journey);
         journey.lane == Lane::Text
             && self.custody.has_room_to_wait(to, journey.target, journey.sealed_bytes.into())
             && self.is_for_air(journey)
     }
 
-    /// The same for bulk, also if this node is the keeper that sends it on.
+    /// The same for bulk.
     fn may_bulk_wait_for_air(&mut self, bulk: &Bundle, journey: Journey) -> bool {
-        journey.lane == Lane::Bulk && self.custody.has_room_for_bulk_to_wait(bulk) && {
-            let target = match Vec::from_iter(self.directory.claimants(bulk.envelope.to))[..] {
-                [Claimant { at, .. }] if journey.target == self.me => at,
-                _ => journey.target,
-            };
-            self.is_for_air(Journey { target, ..journey })
+        journey.lane == Lane::Bulk
+            && self.custody.has_room_for_bulk_to_wait(bulk)
+            && self.is_for_air(self.onward(bulk.envelope.to, journey))
+    }
+
+    /// A keeper sends mail on to where its resident is.
+    fn onward(&self, to: Mailbox, journey: Journey) -> Journey {
+        match Vec::from_iter(self.directory.claimants(to))[..] {
+            [Claimant { at, .. }] if journey.target == self.me => Journey { target: at, ..journey },
+            _ => journey,
         }
     }
 

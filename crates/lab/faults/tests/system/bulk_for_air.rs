@@ -93,8 +93,7 @@ fn mail_that_a_full_heir_refuses_goes_to_its_home_once_that_is_back() {
 
 /// The hall is Bob's home. The same text passes it if it is only a relay.
 #[test]
-#[should_panic(expected = "his home refuses it")]
-fn known_issue_a_text_passes_a_full_home_that_must_send_it_on_by_radio() {
+fn a_text_passes_a_full_home_that_must_send_it_on_by_radio() {
     let [by_relay, by_home] = [ISLE, HALL].map(|bobs_home| {
         let mut story = with_a_filled_hall(bobs_home, 13);
         story.send(600, [ANN, BOB], 4000);
