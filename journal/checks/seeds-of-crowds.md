@@ -6,11 +6,11 @@ A model traced five of the seven failures here. The other two are [96000632 and 
 | seed | what failed | is it older than the work on speed? | now |
 | --- | --- | --- | --- |
 | 96001570 | A text was never shown | Yes. The seed passed before, but its cause's story fails there and under 0.4.0 | Fixed |
-| 96002081 | A text stood above its parent | Yes, but 0.4.0 shows its cause's story in order | Open |
+| 96002081 | A text stood above its parent | Yes, but 0.4.0 shows its cause's story in order | Fixed |
 | 96001773 | A text was called overdue 0.5 s early | Yes | Open |
 | 96002044, 96002086 | No disk held a bundle as its custodian | No | The audit was wrong, and both pass |
 
-Each open one has a line in [the known issues](../../docs/known-issues.md), and a test that is expected to fail. The tests of all three causes are short stories that were written from the causes, so they need no luck.
+The open one has a line in [the known issues](../../docs/known-issues.md), and a test that is expected to fail. The tests of all three causes are short stories that were written from the causes, so they need no luck.
 
 ## A full home sends no text on by radio
 
@@ -26,7 +26,7 @@ Giving texts the rule for bulk made both the story and the whole seed pass. That
 By radio, an app's first text after a restart doesn't state its parent's mark, if that parent has been confirmed. Suppose that the app was restored earlier, and that the reader still awaits a message of its earlier life with a higher number.
 `Log::spot_for` takes that gap for one that may lead back to the new text, and puts the text above it. It then stands above the restored life's older texts, under a divider of its own. Nothing is lost or doubled.
 
-The saved trial 93400179 has the same cause. A rule that puts such a text below the last message that may be its parent, unless that seems younger, made both and the story pass. It is not in the product either.
+The saved trial 93400179 has the same cause. A rule that puts such a text below the last message that may be its parent, unless that seems younger, made both and the story pass. That is the fix.
 
 ## A restart that loses under a second
 

@@ -103,15 +103,13 @@ fn a_file_that_its_sender_left_behind_does_not_wait_for_a_full_heir() {
 
 /// All of its clocks are true. The sender's app is restored to before its first text.
 #[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_texts_keep_their_order_when_their_sender_is_restored() {
+fn texts_keep_their_order_when_their_sender_is_restored() {
     play_open("93400179");
 }
 
 /// The same cause in eight messages. A file from before the restore is still on the air.
 #[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_a_restored_apps_first_text_after_a_restart_follows_its_last() {
+fn a_restored_apps_first_text_after_a_restart_follows_its_last() {
     play_open("96002081");
 }
 

@@ -98,10 +98,18 @@ impl Log {
             return Spot::Before(high);
         }
 
+        // A parent that is unsaid has been confirmed, so it is a message that has come.
+        let may_be_unsaid = |it: &Line| {
+            come.parent.is_none()
+                && !come.is_former
+                && it.may_hold(number - 1, None)
+                && it.come().is_some_and(|it| !come.written.is_likely_before(&it.written))
+        };
+        let low = (low..high).rfind(|&it| may_be_unsaid(&lines[it])).map_or(low, |it| it + 1);
         let is_awaited = |it: usize| {
             lines[it].first > number && lines[it].expiry().is_some() && older_child_of(it).is_none()
         };
-        let high = gaps.clone().find(|&it| is_awaited(it)).unwrap_or(high);
+        let high = gaps.clone().find(|&it| it >= low && is_awaited(it)).unwrap_or(high);
         // Dates alone must not put it above what may be its ancestor.
         let is_of_later_life = |it: &Come| {
             it.restored_at.is_some()
