@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [emulator](emulator.md): Playing a scenario on real processes
 - [late-seeds](late-seeds.md): What made the slowest fault seeds take a day
 - [fault-simulator](fault-simulator.md): Random disasters, and what they found
+- [real-storm](real-storm.md): Stories in which nodes die, people move and phones are off, and where each figure stands
 - [checker](checker.md): How we know that the checker is strict enough
 - [outside-check](outside-check.md): The check of the promises from outside
 - [separate-machines](separate-machines.md): Real power losses and partitions
@@ -120,5 +121,6 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
+- [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm

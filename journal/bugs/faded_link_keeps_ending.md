@@ -13,3 +13,6 @@
 **Tests.** `after_a_session_that_ended_under_a_photo_the_next_sends_only_what_the_line_takes` in `carriers/stream/tests/link/fading.rs`, and the script.
 
 **Cost.** A photo that resumes takes some round trips to reach its speed, as TCP does anyway. The session in which the fade begins may still end.
+
+**Second fix.** With many copies of the script at once, sessions ended from one to five times, and 9 of 52 runs passed the script's limit of three. The allowance never shrank, and the later ends came after 45 s, when it had grown.
+A late answer now takes half of its piece off the allowance, only in a session that began small. All 16 runs then saw one end, and took as long as before.

@@ -15,7 +15,9 @@ def thread() -> list[tuple[str, str | None]]:
     return [(line["state"], line["text"]) for line in lines("ana", "list", "Emergency call")]
 
 
-region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
+# The pier is the hall's mirror, as only fiber reaches the quay.
+gateways = gateway("hall", 0), gateway("quay", 1), gateway("pier", 2, x_km=0.1)
+region(*gateways, link("hall", "pier"), link("hall", "quay").replace("wifi", "fiber"))
 for name in ("maria", "dev"):
     harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
 time.sleep(1.1)
@@ -27,7 +29,7 @@ if not os.environ.get("CONTROL"):
     app("ana", "backup", "backup", input=PASSPHRASE)
     shutil.rmtree("ana")
     app("ana", "restore", "backup", input=PASSPHRASE)
-hall, _ = node("hall"), node("quay")
+pier, hall, _ = node("pier"), node("hall"), node("quay")
 maria, _ = attach("maria", 0), attach("dev", 1)
 app("ana", "call", "The water is in the house")
 caller = until(lambda: lines("maria", "calls") and lines("dev", "calls"), 30)[0]["contact"]
@@ -35,7 +37,7 @@ app("maria", "send", "--to", caller, "Go upstairs")
 assert until(lambda: len(lines("dev", "list", caller)) == 2, 30)
 time.sleep(2)
 maria.terminate(), maria.wait()
-hall.kill(), hall.wait()
+pier.kill(), hall.kill(), pier.wait(), hall.wait()
 attach("ana", 2)
 app("dev", "send", "--to", caller, "A boat is coming")
 assert until(lambda: ("received", "A boat is coming") in thread(), 60)
