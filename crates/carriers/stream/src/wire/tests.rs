@@ -197,7 +197,7 @@ fn a_bundle_is_laid_out_as_documented() {
     // Another library seals it here.
     let mut text = plain.concat();
     let tag = ChaCha20Poly1305::new(blake3::keyed_hash(&[1; 32], &[9; 16]).as_bytes().into())
-        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[5], (&mut text[..]).into())
+        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[6], (&mut text[..]).into())
         .unwrap();
-    assert_eq!(bytes, [&[5][..], &[9; 16], &nonce[4..], &text, &tag].concat());
+    assert_eq!(bytes, [&[6][..], &[9; 16], &nonce[4..], &text, &tag].concat());
 }
