@@ -35,3 +35,29 @@ From second 150 to 300, 2,000 residents came to one gateway of another district,
 | "Saved", p99 | 644 ms | 47 ms |
 
 Six emergencies took over 12 s, and each was for someone who had come to the shelter one or two minutes before. Thirteen people a second is five times the pace of the `shelter` story. We guess that their homes had not yet heard that it was crowded, and did not trace it.
+
+## Where each figure stands
+
+0.4.0 and 0703d36a were played alternately, three times each, on an otherwise idle machine of 32 cores. The stories and the judge are the reference ones, with the fresh seeds 7201 to 7203 and 7211 to 7213. Waits are in seconds.
+The new build had up to 27 stories side by side and the old one 10, so their wall times can't be compared. Our limit of 380 s for each was too short: it cut off every run of `storm-long` on `shore`, of `siege` and of `calls`, and some others. `pockets` did not end within 600 s.
+Later commits changed long urgent turns, rounds and passing mail, and were not measured here.
+
+| story | figure | 0.4.0 | new |
+| --- | --- | --- | --- |
+| `storm-long`, `grid` | Texts' p50 | 1,205 to 1,254 | 1,002, 1,020 |
+| | Their p99 | 2,124 to 2,491 | Not shown by second 2,700, in both |
+| | First texts' p99 | 2,097 to 2,276 | 1,363, 1,358 |
+| `storm-third`, `mesh` | Texts' p50 | 1,680, 1,495, 1,616, 1,466, 1,432, 1,478 | 1,417, 1,282, 1,402, 1,395, 1,322, 1,340 |
+| | Their p99 | 4,070, 4,158, 4,234, 4,345, 4,049, 3,728 | 4,459, 4,215, 4,276, 4,496, 4,391, 4,192 |
+| | First texts' p99 | 3,998, 3,966, 4,004, 3,996, 3,712, 3,387 | 2,033, 1,885, 2,022, 1,899, 2,024, 1,744 |
+| | Emergencies' p99 | 10.7, 17.7, 11.7, 8.6, 10.3, 7.7 | 8.8, 8.5, 12.4, 8.7, 8.6, 14.7 |
+| `storm` | Emergencies' p99 | 3.25, 3.12, 2.77 | 3.47, 3.50, 2.97 |
+| `pests` | Texts' p99 | 1,981, 1,876, 1,936 | 2,224, 2,173, 2,097 |
+| | Emergencies' p99 | 4.6, 4.3, 5.6 | 9.1, 5.6, 9.9 |
+| `hotline` | Later emergencies' p99 | 5.9, 6.2, 6.3 | 7.4, 11.1, 9.5 |
+| `storm-crashes` | Emergencies' p99, and unshown | | 13.9 and 553, 17.6 and 291 |
+| The town of 189 modems | Emergencies' p50 and p99 | | 41 and 93, 48 and 120, 44 and 93 |
+
+[The manual](../docs/performance.md#a-real-storm) has the other stories.
+
+**Emergencies got slower** in `storm`, `pests` and `hotline`, which none of these changes was meant to allow. We suspect the [rounds](rounds.md), and have not traced it. The slowest texts also wait longer, for [first texts](first-texts.md) and for the bytes that right dates and names took.
