@@ -7,7 +7,7 @@ A model traced five of the seven failures here. The other two are [96000632 and 
 | --- | --- | --- | --- |
 | 96001570 | A text was never shown | Yes. The seed passed before, but its cause's story fails there and under 0.4.0 | Fixed |
 | 96002081 | A text stood above its parent | Yes, but 0.4.0 shows its cause's story in order | Fixed |
-| 96001773 | A text was called overdue 0.5 s early | Yes | Open |
+| 96001773 | A text was called overdue 0.5 s early | Yes | Fixed |
 | 96002044, 96002086 | No disk held a bundle as its custodian | No | The audit was wrong, and both pass |
 
 The open one has a line in [the known issues](../../docs/known-issues.md), and a test that is expected to fail. The tests of all three causes are short stories that were written from the causes, so they need no luck.
@@ -31,9 +31,9 @@ The saved trial 93400179 has the same cause. A rule that puts such a text below 
 ## A restart that loses under a second
 
 In 96001773 an app with no gateway restarted 0.526 s after its last write, and so lost that much of its steady time. A text that it then wrote was due that much too early by the gateway's clock.
-An attachment renews the expiry of unsaved texts only if a second or more was missed. The app attached to another gateway, which never saved the text, and that gateway's clock called it overdue 0.526 s before it expired.
+An attachment renewed the expiry of unsaved texts only if a second or more was missed. The app attached to another gateway, which never saved the text, and that gateway's clock called it overdue 0.526 s before it expired.
 
-The error is under a second, and changes only a label. The story passes if the restart loses no time, or two seconds. No fix was tried.
+The error is under a second, and changes only a label. The story passes if the restart loses no time, or two seconds. The first attachment after any restart or sleep now renews those expiries, whatever time was missed. A call has no expiry until a node has saved it, so it had no such error.
 
 ## Releases by foreseen receipts
 

@@ -115,7 +115,6 @@ fn a_restored_apps_first_text_after_a_restart_follows_its_last() {
 
 /// The restart loses half a second, and the next gateway's disk hangs.
 #[test]
-#[should_panic(expected = "called overdue within its lifetime")]
-fn known_issue_a_brief_restart_makes_no_text_overdue_early() {
+fn a_brief_restart_makes_no_text_overdue_early() {
     play_open("96001773");
 }

@@ -50,11 +50,13 @@ impl<S: Storage> Client<S> {
     pub fn handle_gateway_clock(&mut self, now: Instant, gateway: GatewayClock) -> Instant {
         let Some(clock) = &mut self.clock else { return now };
         let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
+        // However short the time that the app failed to count, a message that was written since misjudged the gateway's clock.
+        let was_adrift = clock.readings(now).is_adrift;
         let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
         let (now, readings) = (clock.now(), clock.readings(clock.now()));
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
         self.outbox.edit(&mut self.records, |message| {
-            let is_spared = !message.is_accepted && !missed.is_zero();
+            let is_spared = !message.is_accepted && (was_adrift || !missed.is_zero());
             if is_spared {
                 *message =
                     Outgoing { sent: message.sent + missed, expiry: message.expiry + missed, ..*message };
