@@ -298,12 +298,12 @@ class Story:
                 break
             left = self.outstanding()
             print(f"        waiting for {len(left)}, such as {left[:2]}", flush=True)
+        self.record.observe("plans", "wiped nodes and latecomers get it", self.is_plan_everywhere())
         self.expect(
             "secrecy",
             "identities follow their emergencies",
             lambda: all(it.knows_every_sender() for it in self.people.values()),
         )
-        self.record.observe("plans", "wiped nodes and latecomers get it", self.is_plan_everywhere())
         self.record.add(Alerts(None, self.issued))
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.take_stock, self.people.values()))

@@ -1,6 +1,7 @@
 """The residents on the network, their chatter, and the faults that are drawn at random."""
 
 import itertools
+import os
 import random
 import threading
 import time
@@ -156,9 +157,11 @@ class Town:
         """Stores erase what is delivered, so this runs whenever they are likely to hold much."""
         wires = [*self.network.wires.values(), *(person.wire for person in self.people.values())]
         places = {f"the wire at port {wire.port}": b"".join(wire.crossed) for wire in wires}
-        for path in (self.program.folder / "nodes").rglob("*"):
-            with suppress(OSError):
-                places[str(path)] = path.read_bytes()
+        # Running nodes rename and remove folders too, so each is held open while it is read.
+        for folder, _, names, held in os.fwalk(self.program.folder / "nodes"):
+            for name in names:
+                with suppress(OSError), open(name, "rb", opener=partial(os.open, dir_fd=held)) as file:
+                    places[f"{folder}/{name}"] = file.read()
         leaks = [name for name, data in places.items() if MARKER.encode() in data or FILE_MARKER in data]
         self.record.observe("secrecy", f"no disk, log or wire holds plaintext {leaks or ''}", not leaks)
 
