@@ -4,6 +4,11 @@ use bytes::Bytes;
 use harbor_bundle::Class;
 use serde::{Deserialize, Serialize};
 
+use crate::{CheckIn, Part};
+
+/// More than any app puts in one body.
+const MOST_PARTS: usize = 8;
+
 /// A message's bytes in packed form. Packing and unpacking are pure, and cost far more than sealing,
 /// so a driver may do them on any thread.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +38,55 @@ impl Body {
         Self { class, packed: fits.then(|| pack(plain).into()) }
     }
 
+    /// For a message that is only its parts. It needs at least one.
+    pub fn wordless() -> Self {
+        Self { class: Class::Normal, packed: Some(Bytes::new()) }
+    }
+
+    /// Puts a part before the others. It counts towards the class's limit.
+    pub fn with(self, part: Part) -> Self {
+        let packed = self.packed.map(|rest| Bytes::from([&part.encode(), &rest[..]].concat()));
+        // Packing may add a byte.
+        Self { packed: packed.filter(|it| it.len() <= self.class.largest_body_bytes() + 1), ..self }
+    }
+
+    /// False if it would be refused for its size.
+    pub fn fits(&self) -> bool {
+        self.packed.is_some()
+    }
+
+    /// The words or the file, without the parts.
     pub fn unpack(&self) -> Result<Vec<u8>, BodyError> {
-        let packed = self.packed.as_ref().ok_or(BodyError)?;
-        harbor_text::unpack(packed, self.class.largest_body_bytes()).map_err(|_| BodyError)
+        let Some(words) = self.split()?.1 else { return Ok(Vec::new()) };
+        harbor_text::unpack(words, self.class.largest_body_bytes()).map_err(|_| BodyError)
+    }
+
+    pub fn parts(&self) -> Result<Vec<Part>, BodyError> {
+        Ok(self.split()?.0)
+    }
+
+    pub fn check_in(&self) -> Option<CheckIn> {
+        self.parts().ok()?.into_iter().find_map(|it| if let Part::CheckIn(it) = it { Some(it) } else { None })
+    }
+
+    pub fn has_words(&self) -> bool {
+        self.split().is_ok_and(|(_, words)| words.is_some())
+    }
+
+    pub(crate) fn awaits_model(&self) -> bool {
+        self.split().is_ok_and(|(_, words)| words.is_some_and(harbor_text::awaits_model))
+    }
+
+    fn split(&self) -> Result<(Vec<Part>, Option<&[u8]>), BodyError> {
+        let (mut rest, mut parts) = (self.packed.as_deref().ok_or(BodyError)?, Vec::new());
+        while let Some(part) = Part::take(&mut rest)? {
+            if parts.len() == MOST_PARTS {
+                return Err(BodyError);
+            }
+            parts.push(part);
+        }
+        let words = (parts.is_empty() || !rest.is_empty()).then_some(rest);
+        Ok((parts, words))
     }
 
     pub fn class(&self) -> Class {

@@ -102,6 +102,10 @@ pub enum Event {
     Cancelled {
         id: MessageId,
     },
+    /// A later check-in has taken this one's place. If it had left its node, `Delivered` may follow.
+    Replaced {
+        id: MessageId,
+    },
     /// It was a draft in the backup, so it may have been sent since. It will not be sent now.
     Withheld {
         id: MessageId,
@@ -139,6 +143,11 @@ pub enum Event {
     },
     /// Follows `Pending` in an app that was once restored, if its earlier life can't have receipted these.
     Awaited {
+        from: ResidentKey,
+        positions: Range<u64>,
+    },
+    /// These gaps are check-ins that a later one has replaced, so hide them. One that had set out may still be `Shown`.
+    Skipped {
         from: ResidentKey,
         positions: Range<u64>,
     },

@@ -8,6 +8,7 @@
 //! | `clock` | Its own time, which no step of a wall clock moves |
 //! | `expiry` | When a message is overdue, and when its lifetime has ended |
 //! | `log` | What has come from one contact, and in what order it stands |
+//! | `part` | What a message says besides its words: a check-in, a name, a position or a card |
 //! | `state` | What it remembers, and the records that hold it |
 //! | `wire` | The bytes of a sealed envelope |
 //! | `seal` | The cryptography |
@@ -22,6 +23,7 @@ mod event;
 mod expiry;
 mod identity;
 mod log;
+mod part;
 mod seal;
 mod state;
 mod stats;
@@ -40,6 +42,7 @@ pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
 pub use expiry::{Lateness, OverdueBy};
 pub use identity::Identity;
+pub use part::{CheckIn, Part, PassedCard, Position};
 pub use stats::{Discard, Purpose, Stats};
 pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes, file_records};
 pub use wire::check_parsers;

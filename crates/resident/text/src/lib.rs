@@ -1,7 +1,7 @@
 //! Compression of one short text at a time, with a fixed model.
 //!
 //! A first byte below 0xFC begins an arithmetic code under [`model`] version 1, which so costs
-//! 0.02 bits to name. 0xFF and 0xFE mark stored and deflated bodies. 0xFC and 0xFD are kept for later models.
+//! 0.02 bits to name. 0xFF and 0xFE mark stored and deflated bodies. 0xFC is kept for later models.
 
 mod coder;
 #[doc(hidden)]
@@ -49,6 +49,8 @@ fn tables() -> Option<Tables<'static>> {
 }
 
 const FIRST_MARKER: u8 = 0xFC;
+/// No packed text begins with this, so it can mark whatever else stands before one.
+pub const NO_TEXT: u8 = 0xFD;
 const DEFLATED: u8 = 0xFE;
 const STORED: u8 = 0xFF;
 

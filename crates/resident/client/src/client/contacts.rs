@@ -45,6 +45,12 @@ impl<S: Storage> Client<S> {
         self.edit_contact(key, |contact| contact.trust = trust)
     }
 
+    /// Whether anything has come from them, be it only a receipt.
+    pub fn has_heard_from(&self, key: &ResidentKey) -> Result<bool, Error> {
+        let Some(handle) = self.book.handle_of(key) else { return Ok(false) };
+        self.book.read(&self.records, handle, |known| known.their_handle.is_some())
+    }
+
     /// Everyone with a conversation, oldest first. It reads them all from storage.
     pub fn contacts(&self) -> Result<Vec<Contact>, Error> {
         let contact =

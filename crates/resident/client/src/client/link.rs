@@ -110,7 +110,7 @@ impl<S: Storage> Client<S> {
                 self.handle_refused(request, refusal)
             }
             (Phase::Attached(_), ToApp::Saved(bundle)) => {
-                self.handle_saved(now, bundle);
+                self.handle_saved(now, bundle)?;
                 self.note_saved_call(now, bundle)?;
             }
             (Phase::Attached(_), ToApp::Desk { to, outlook }) => self.handle_desk(now, to, outlook)?,
@@ -244,15 +244,15 @@ impl<S: Storage> Client<S> {
         id.is_some()
     }
 
-    fn handle_saved(&mut self, now: Instant, bundle: BundleId) {
+    fn handle_saved(&mut self, now: Instant, bundle: BundleId) -> Result<(), Error> {
         self.link.repeated.remove(&bundle);
         self.link.repeats.handle_answer(bundle);
         self.link.postponed.remove(&bundle);
         if let Some(serial) = self.outbox.unaccepted(&bundle) {
-            self.accept(now, serial);
-        } else {
-            self.forget_control(bundle);
+            return self.accept(now, serial);
         }
+        self.forget_control(bundle);
+        Ok(())
     }
 
     /// Whatever is dropped here for want of a node, `resume` makes up for.

@@ -4,6 +4,7 @@ mod alerts;
 mod alias;
 mod blocks;
 mod calls;
+mod check_ins;
 mod checks;
 mod contacts;
 mod devices;

@@ -255,7 +255,7 @@ impl<S: Storage> Client<S> {
         }
         let delivered: Vec<_> = self.outbox.among(conversation.handle, run.first..=run.last).collect();
         for (serial, message, sealed) in delivered {
-            self.accept(now, serial);
+            self.accept(now, serial)?;
             self.outbox.remove(&mut self.records, serial);
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);

@@ -28,6 +28,9 @@ impl<S: Storage> Client<S> {
         message: Outgoing,
     ) -> Result<(), Error> {
         let body: Body = self.records.get(Table::Body, serial)?;
+        if message.sealed.is_none() {
+            self.announce_replaced(conversation, &body)?;
+        }
         let (kind, lifetime) = (message.class.kind(), message.lifetime);
         let (handle, number) =
             (conversation.handle, message.sealed.map_or(conversation.sending.count + 1, |it| it.number));

@@ -22,6 +22,7 @@ impl<S: Storage> Client<S> {
     pub fn send(&mut self, now: Instant, draft: Draft) -> Result<(), Error> {
         self.take_back_identity(now)?;
         let handle = self.handle_for(draft.to)?;
+        self.replace_drafts(handle, &draft.body)?;
         let left = draft.lifetime.min(Lifetime::LONGEST.duration());
         let message = Outgoing {
             id: draft.id,
@@ -119,14 +120,16 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    pub(super) fn accept(&mut self, now: Instant, serial: u64) {
+    pub(super) fn accept(&mut self, now: Instant, serial: u64) -> Result<(), Error> {
         if let Some(message @ Outgoing { sealed: Some(sealed), is_accepted: false, .. }) =
             self.outbox.get(serial)
         {
             let by_clocks = message.by_clocks.map(|it| it.renewed(&self.readings(now), message.expiry - now));
             self.outbox.put(&mut self.records, serial, Outgoing { is_accepted: true, by_clocks, ..message });
             self.events.push(Event::Accepted { id: message.id, pos: sealed.pos });
+            self.replace_sealed(serial, message.handle, sealed.number)?;
         }
+        Ok(())
     }
 
     /// Stops sending a message. False if it is settled already.
@@ -141,8 +144,9 @@ impl<S: Storage> Client<S> {
         let mark = self.naming_of(&message).mark;
         self.with(message.handle, |_, Conversation { sending, .. }| {
             let numbers = message.sealed.iter().map(|sealed| sealed.number);
-            numbers
-                .for_each(|number| sending.note_cancelled(Cancelled { first: number, last: number, mark }));
+            numbers.for_each(|number| {
+                sending.note_cancelled(Cancelled { first: number, last: number, mark, is_replaced: false })
+            });
             Ok(true)
         })
     }
@@ -156,7 +160,7 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn abandon(&mut self, serial: u64, message: Outgoing) {
+    pub(super) fn abandon(&mut self, serial: u64, message: Outgoing) {
         if message.class == Class::Bulk && !message.is_accepted {
             self.tell_node(ToNode::Forgo(serial));
         }

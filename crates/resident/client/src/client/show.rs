@@ -37,7 +37,7 @@ impl<S: Storage> Client<S> {
         let (mut message, extras) = self.read(conversation, &opened, number, &mut packed)?;
         let body = Body { class, packed: Some(opened.plain.slice_ref(packed)) };
         self.check_blocks(conversation, &message)?;
-        if harbor_text::awaits_model(body.packed()) {
+        if body.awaits_model() {
             return Err(Stop::NoModel);
         }
         let (log, entry) = (&mut conversation.inbox.log, &mut message.entry);
@@ -68,7 +68,10 @@ impl<S: Storage> Client<S> {
         }
         for &cancelled in &extras.aside.cancelled {
             let ended = Expiry::new(&self.readings(incoming.now), TimeLeft::exactly(Duration::ZERO));
-            conversation.inbox.log.cancel(cancelled, (number, entry.mark), ended);
+            let skipped = conversation.inbox.log.cancel(cancelled, (number, entry.mark), ended);
+            self.events
+                .staged
+                .extend(skipped.into_iter().map(|positions| Event::Skipped { from, positions }));
         }
         if conversation.inbox.log.has_open_gaps() {
             self.looks.at_gaps(conversation.handle);

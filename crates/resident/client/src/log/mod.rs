@@ -358,15 +358,23 @@ impl Log {
     }
 
     /// The gaps of these messages expire by this time. `by` is the number and mark of the one that says so.
-    pub fn cancel(&mut self, Cancelled { first, last, mark }: Cancelled, by: (u32, Mark), expiry: Expiry) {
+    /// If they were replaced, they end with no report, and their positions are returned.
+    pub fn cancel(&mut self, cancelled: Cancelled, by: (u32, Mark), expiry: Expiry) -> Vec<Range<u64>> {
+        let (Cancelled { first, last, mark, is_replaced }, mut skipped) = (cancelled, Vec::new());
         for index in (0..self.index_of(by.0, by.1).unwrap_or(0)).rev() {
             let gap = &self.lines[index];
             let is_among = gap.is_gap() && gap.first.max(first) <= gap.last.min(last);
             if is_among && gap.mark_at(last).is_none_or(|held| held == mark) {
                 let index = self.cut(index, first..=last);
-                self.lines[index].narrow(Some(expiry));
+                let gap = &mut self.lines[index];
+                if is_replaced && gap.expiry().is_some() {
+                    gap.what = What::Gap(None);
+                    skipped.extend(gap.positions());
+                }
+                gap.narrow(Some(expiry));
             }
         }
+        skipped
     }
 
     /// The positions of the gaps that these messages may stand in. The mark is the last one's.

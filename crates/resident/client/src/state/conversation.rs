@@ -193,12 +193,25 @@ impl Sending {
     pub fn note_cancelled(&mut self, new: Cancelled) {
         let has_room = self.cancelled.len() < MOST_CANCELLED;
         match self.cancelled.last_mut() {
-            Some((last, None)) if last.last + 1 == new.first => {
+            Some((last, None)) if !last.is_replaced && last.last + 1 == new.first => {
                 *last = Cancelled { first: last.first, ..new }
             }
-            Some((last, None)) if new.last + 1 == last.first => last.first = new.first,
+            Some((last, None)) if !last.is_replaced && new.last + 1 == last.first => last.first = new.first,
             _ => self.cancelled.extend(has_room.then_some((new, None))),
         }
+    }
+
+    /// It goes before the others, so that the check-in which replaces it has room to say so.
+    pub fn note_replaced(&mut self, mut new: Cancelled) {
+        self.cancelled.retain(|(old, _)| {
+            let is_joined = old.is_replaced && (new.first - 1..=new.last).contains(&old.last);
+            new.first = if is_joined { new.first.min(old.first) } else { new.first };
+            !is_joined
+        });
+        self.cancelled.insert(0, (new, None));
+        self.cancelled.truncate(MOST_CANCELLED);
+        // Later messages no longer tell of these, so their receipts prove nothing about them.
+        self.cancelled.iter_mut().skip(Cancelled::MOST).for_each(|(_, told_in)| *told_in = None);
     }
 
     /// What the message with this number says of those before it.

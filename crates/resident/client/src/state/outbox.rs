@@ -89,7 +89,11 @@ impl Outbox {
     }
 
     pub fn has_draft_for(&self, handle: u32) -> bool {
-        self.drafts.range((handle, 0)..=(handle, u64::MAX)).next().is_some()
+        self.drafts_for(handle).next().is_some()
+    }
+
+    pub fn drafts_for(&self, handle: u32) -> impl Iterator<Item = u64> {
+        self.drafts.range((handle, 0)..=(handle, u64::MAX)).map(|&(_, serial)| serial)
     }
 
     /// Lists a message that storage already has.

@@ -58,11 +58,28 @@ impl Aside {
 
 /// Consecutive messages that their sender has taken back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, u32, u16)", into = "(u32, u32, u16)")]
 pub struct Cancelled {
     pub first: u32,
     pub last: u32,
     /// The last one's.
     pub mark: Mark,
+    /// They were check-ins, and a later one stands for them. This is the bit above the mark's.
+    pub is_replaced: bool,
+}
+
+const IS_REPLACED: u16 = 1 << harbor_bundle::cover::Stamp::MARK_BITS;
+
+impl From<(u32, u32, u16)> for Cancelled {
+    fn from((first, last, bits): (u32, u32, u16)) -> Self {
+        Self { first, last, mark: Mark(bits & !IS_REPLACED), is_replaced: bits & IS_REPLACED != 0 }
+    }
+}
+
+impl From<Cancelled> for (u32, u32, u16) {
+    fn from(Cancelled { first, last, mark, is_replaced }: Cancelled) -> Self {
+        (first, last, mark.0 | if is_replaced { IS_REPLACED } else { 0 })
+    }
 }
 
 impl Cancelled {

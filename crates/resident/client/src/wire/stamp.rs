@@ -14,7 +14,7 @@ const NAME_BITS: u32 = cover::Stamp::NAME_BITS;
 
 /// A draft gets one when it is written. The first of a start is random, and later ones count up and wrap round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark(u16);
+pub struct Mark(pub(super) u16);
 
 /// Random, and the same for all the drafts of one start to one contact.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod alerts;
 mod aliases;
 mod blocks;
 mod calls;
+mod check_ins;
 mod clocks;
 mod desks;
 mod devices;

@@ -22,6 +22,7 @@ pub const HOME: NodeId = NodeId(300);
 pub const BUSY: Outlook = Outlook::Slow { wait: secs(1000), is_last_mile: false };
 
 const DIVIDER: &str = "----";
+const HIDDEN: &str = "(skipped)";
 
 pub const fn secs(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -314,13 +315,12 @@ impl World {
         plain: &[u8],
         lifetime: Duration,
     ) -> MessageId {
+        self.write_body(from, to, Body::pack(class, plain), lifetime)
+    }
+
+    pub fn write_body(&mut self, from: usize, to: usize, body: Body, lifetime: Duration) -> MessageId {
         self.last_id += 1;
-        let draft = Draft {
-            id: MessageId(self.last_id),
-            to: self.card(to),
-            body: Body::pack(class, plain),
-            lifetime,
-        };
+        let draft = Draft { id: MessageId(self.last_id), to: self.card(to), body, lifetime };
         let now = self.time(from);
         self.apps[from].send(now, draft).expect("the card is sound");
         MessageId(self.last_id)
@@ -457,6 +457,9 @@ impl World {
                     continue;
                 }
                 Event::Vacant { from, positions } if is_theirs(from) => (positions.clone(), None),
+                Event::Skipped { from, positions } if is_theirs(from) => {
+                    (positions.clone(), Some(HIDDEN.into()))
+                }
                 Event::Forked { from, pos } if is_theirs(from) => (*pos..pos + 1, Some(DIVIDER.into())),
                 _ => continue,
             };
@@ -466,7 +469,7 @@ impl World {
                     order.push(index);
                 } else {
                     assert!(
-                        matches!(screen[index].as_deref(), Some("?" | "-"))
+                        matches!(screen[index].as_deref(), Some("?" | "-" | HIDDEN))
                             || text.is_none() && screen[index].as_deref() == Some(DIVIDER),
                         "{event:?} is over a shown message"
                     );
@@ -474,7 +477,11 @@ impl World {
                 }
             }
         }
-        order.into_iter().filter_map(|index| screen[index].take()).filter(|it| it != DIVIDER).collect()
+        order
+            .into_iter()
+            .filter_map(|index| screen[index].take())
+            .filter(|it| it != DIVIDER && it != HIDDEN)
+            .collect()
     }
 
     /// What the sender was told of a message, in order.
@@ -484,6 +491,7 @@ impl World {
             Event::Refused { id, refusal } if *id == message => Some(format!("{refusal:?}")),
             Event::Delivered { id } if *id == message => Some("delivered".into()),
             Event::Cancelled { id } if *id == message => Some("cancelled".into()),
+            Event::Replaced { id } if *id == message => Some("replaced".into()),
             Event::Withheld { id } if *id == message => Some("withheld".into()),
             Event::Expired { id, pos: None } if *id == message => Some("expired".into()),
             Event::Expired { id, pos: Some(pos) } if *id == message => Some(format!("expired {pos}")),

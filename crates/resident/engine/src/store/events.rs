@@ -40,7 +40,9 @@ impl Store {
                 let sql = "UPDATE message SET is_demoted = 1, revision = ? WHERE label = ?";
                 self.run(sql, (revisions.take(), id.0.cast_signed()))
             }
-            Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
+            Event::Cancelled { id } | Event::Replaced { id } => {
+                self.advance(*id, State::Cancelled, None, revisions)
+            }
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Postponed { id, cause } => {
                 let sql = "UPDATE message SET refusal = ?, revision = ? WHERE label = ? AND state = ?";
@@ -83,6 +85,16 @@ impl Store {
             }
             Event::Discarded { from, positions } => {
                 self.explain_gap(from, positions.clone(), State::Discarded, revisions)
+            }
+            Event::Skipped { from, positions } => {
+                self.explain_gap(from, positions.clone(), State::Vacant, revisions)?;
+                // With no time, it holds its place even if the conversation is cleared.
+                let sql = "UPDATE message SET at_ms = 0, written_at_ms = 0
+                    WHERE contact = ? AND pos >= ? AND pos < ? AND state = 'vacant'";
+                self.run(
+                    sql,
+                    (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed()),
+                )
             }
             Event::Vacant { from, positions } => {
                 self.change_gap(from, positions.clone(), (State::Restored, State::Vacant), revisions)?;

@@ -1,0 +1,118 @@
+//! What a message says besides its words.
+//!
+//! A packed body is any number of *parts*, and then the packed words. Each part begins with a byte that no packed text
+//! does, so a plain text pays nothing for them. They are sealed, numbered and confirmed with the rest of the body.
+
+use data_encoding::BASE32_NOPAD_NOCASE as BASE32;
+use harbor_text::NO_TEXT;
+use serde::{Deserialize, Serialize};
+
+use crate::{BodyError, CardError, PrintedCard};
+
+/// A variant's place in this list is its byte on the air.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// "Are you safe?"
+    Ask,
+    /// What its sender calls herself. Nothing vouches for it.
+    Name(String),
+    Position(Position),
+    Card(PassedCard),
+    /// The message belongs to a group, of which the client knows nothing.
+    Group(Vec<u8>),
+    /// Its byte has the top bit set, and the rest of that byte is the whole check-in.
+    #[serde(skip)]
+    CheckIn(CheckIn),
+}
+
+/// "I'm safe", or "I need supplies". All have one length, so a relay can't tell them apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CheckIn {
+    pub needs_supplies: bool,
+    /// Its sender has said that this takes the place of her earlier calls for supplies.
+    pub replaces_need: bool,
+    /// How many people it speaks for, or zero if that is unsaid. More than [`Self::MOST_PEOPLE`] go as that many.
+    pub people: u8,
+}
+
+/// In hundred-thousandths of a degree, which is about a metre. Its length is the same everywhere on Earth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    #[serde(with = "postcard::fixint::be")]
+    latitude: i32,
+    #[serde(with = "postcard::fixint::be")]
+    longitude: i32,
+}
+
+/// Somebody else's card, with the sender's name for them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassedCard {
+    pub name: String,
+    /// The digit of the printed card's version, and the bytes that its other digits spell.
+    version: u8,
+    bytes: Vec<u8>,
+}
+
+const IS_CHECK_IN: u8 = 1 << 7;
+const NEEDS_SUPPLIES: u8 = 1 << 6;
+const REPLACES_NEED: u8 = 1 << 5;
+
+impl Part {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let Self::CheckIn(it) = self else { return crate::wire::encode(&(NO_TEXT, self)) };
+        let flags = u8::from(it.needs_supplies) * NEEDS_SUPPLIES + u8::from(it.replaces_need) * REPLACES_NEED;
+        vec![NO_TEXT, IS_CHECK_IN | flags | it.people.min(CheckIn::MOST_PEOPLE)]
+    }
+
+    /// `None` if the words come next.
+    pub(crate) fn take(packed: &mut &[u8]) -> Result<Option<Self>, BodyError> {
+        let (part, rest) = match *packed {
+            [NO_TEXT, byte @ IS_CHECK_IN..=u8::MAX, rest @ ..] => {
+                let (needs_supplies, replaces_need) = (byte & NEEDS_SUPPLIES != 0, byte & REPLACES_NEED != 0);
+                let people = byte & CheckIn::MOST_PEOPLE;
+                (Self::CheckIn(CheckIn { needs_supplies, replaces_need, people }), rest)
+            }
+            [NO_TEXT, rest @ ..] => postcard::take_from_bytes(rest).map_err(|_| BodyError)?,
+            _ => return Ok(None),
+        };
+        *packed = rest;
+        Ok(Some(part))
+    }
+}
+
+impl CheckIn {
+    pub const MOST_PEOPLE: u8 = REPLACES_NEED - 1;
+}
+
+impl Position {
+    const STEPS_A_DEGREE: f64 = 100_000.0;
+
+    /// `None` if there is no such place.
+    pub fn new(degrees: [f64; 2]) -> Option<Self> {
+        let [latitude, longitude] = degrees.map(|it| (it * Self::STEPS_A_DEGREE).round() as i32);
+        is_on_earth(degrees).then_some(Self { latitude, longitude })
+    }
+
+    /// The latitude and the longitude, unless a faulty app has sent ones that no place has.
+    pub fn degrees(self) -> Option<[f64; 2]> {
+        Some([self.latitude, self.longitude].map(|it| f64::from(it) / Self::STEPS_A_DEGREE))
+            .filter(|&degrees| is_on_earth(degrees))
+    }
+}
+
+fn is_on_earth([latitude, longitude]: [f64; 2]) -> bool {
+    latitude.abs() <= 90.0 && longitude.abs() <= 180.0
+}
+
+impl PassedCard {
+    pub fn new(name: String, card: &PrintedCard) -> Self {
+        let text = card.to_string();
+        let (prefix, digits) = text.split_once(':').expect("a card has a colon");
+        let bytes = BASE32.decode(digits.as_bytes()).expect("a card is in base 32");
+        Self { name, version: prefix.bytes().last().unwrap_or_default(), bytes }
+    }
+
+    pub fn printed(&self) -> Result<PrintedCard, CardError> {
+        format!("HARBOR{}:{}", char::from(self.version), BASE32.encode(&self.bytes)).parse()
+    }
+}

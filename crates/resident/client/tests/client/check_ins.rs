@@ -1,0 +1,112 @@
+//! Check-ins, and the other parts that a body may have.
+
+use harbor_bundle::Class;
+use harbor_client::{Body, CheckIn, Draft, Event, MessageId, Part, Position};
+
+use crate::world::{A, B, BUSY, World, secs};
+
+const SAFE: CheckIn = CheckIn { needs_supplies: false, replaces_need: false, people: 0 };
+const NEED: CheckIn = CheckIn { needs_supplies: true, ..SAFE };
+
+fn check_in(world: &mut World, check_in: CheckIn, words: &str) -> MessageId {
+    let words = if words.is_empty() { Body::wordless() } else { Body::pack(Class::Normal, words.as_bytes()) };
+    let id = world.write_body(A, B, words.with(Part::CheckIn(check_in)), Draft::DEFAULT_LIFETIME);
+    world.pump(A);
+    id
+}
+
+#[test]
+fn every_check_in_without_words_has_one_length() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    for sent in [SAFE, NEED, CheckIn { people: 31, replaces_need: true, ..NEED }] {
+        check_in(&mut world, sent, "");
+        let parcel = world.take_one();
+        assert_eq!(parcel.envelope.sealed.len(), 23);
+        world.hand(B, &parcel);
+        world.flush();
+        let is_it = |it: &Event| matches!(it, Event::Shown { body, .. } if body.check_in() == Some(sent));
+        assert!(world.history(B).iter().any(is_it));
+    }
+}
+
+#[test]
+fn parts_and_words_come_apart_again() {
+    let parts = [
+        Part::Name("Åse".into()),
+        Part::Group(vec![0xFD; 3]),
+        Part::Position(Position::new([-33.85678, 151.21529]).unwrap()),
+        Part::Ask,
+    ];
+    for (words, plain) in
+        [(Body::wordless(), &b""[..]), (Body::pack(Class::Normal, b"\xfd\x80"), b"\xfd\x80")]
+    {
+        let body = parts.iter().rev().cloned().fold(words, Body::with);
+        assert_eq!((body.parts().unwrap(), body.unpack().unwrap()), (parts.to_vec(), plain.to_vec()));
+    }
+    assert!([[90.1, 0.0], [0.0, -181.0], [f64::NAN, 0.0]].into_iter().all(|it| Position::new(it).is_none()));
+    assert!(!Body::without_model(Class::Emergency, &[b'x'; 199]).with(Part::Ask).fits());
+}
+
+#[test]
+fn only_the_last_of_many_is_sent_and_its_reader_sees_no_gap() {
+    for has_texts_between in [false, true] {
+        let (mut world, mut expected) = (World::friends(), Vec::new());
+        let ids = Vec::from_iter((0..9).map(|count| {
+            if has_texts_between {
+                world.send(A, B, "text");
+                expected.push("text");
+            }
+            world.restart(A);
+            check_in(&mut world, SAFE, &count.to_string())
+        }));
+        expected.push("8");
+        world.take_air();
+        assert_eq!(world.kept.len(), expected.len());
+        world.calm(2);
+        world.wait(secs(80 * 3600));
+        assert_eq!(world.screen(B, A), expected);
+        assert!(ids[..8].iter().all(|&id| world.fate(A, id)[1..] == ["replaced"]));
+        assert!(world.is_delivered(A, ids[8]));
+    }
+}
+
+#[test]
+fn a_replaced_one_that_had_left_is_shown_once_in_its_place() {
+    let mut world = World::friends();
+    let first = check_in(&mut world, SAFE, "first");
+    let late = world.take_one();
+    check_in(&mut world, SAFE, "second");
+    world.flush();
+    assert_eq!(world.screen(B, A), ["second"]);
+    (0..2).for_each(|_| _ = world.hand(B, &late));
+    world.flush();
+    assert_eq!(world.screen(B, A), ["first", "second"]);
+    assert_eq!(world.fate(A, first), ["accepted 1", "replaced", "delivered"]);
+}
+
+#[test]
+fn a_call_for_supplies_and_words_are_not_lost_to_a_bare_press() {
+    for place in [None, Some(crate::world::HOME)] {
+        let mut world = World::friends();
+        world.move_to(A, place);
+        let ids = [(NEED, "water"), (SAFE, "at the school"), (NEED, ""), (SAFE, ""), (SAFE, "")]
+            .map(|(sent, words)| check_in(&mut world, sent, words));
+        let replaced = |world: &World| ids.map(|id| world.fate(A, id).contains(&"replaced".into()));
+        assert_eq!(replaced(&world), [false, false, false, true, false]);
+        check_in(&mut world, CheckIn { replaces_need: true, ..SAFE }, "");
+        assert_eq!(replaced(&world), [true, false, true, true, true]);
+    }
+}
+
+#[test]
+fn a_saved_one_stays_until_the_next_is_saved() {
+    let mut world = World::friends();
+    let first = check_in(&mut world, SAFE, "");
+    world.saves = false;
+    check_in(&mut world, SAFE, "");
+    assert_eq!((world.fate(A, first), world.kept.len()), (vec!["accepted 1".into()], 2));
+    world.saves = true;
+    world.restart(A);
+    assert_eq!((world.fate(A, first).len(), world.kept.len()), (2, 1));
+}
