@@ -87,6 +87,11 @@ impl Lifetime {
         let code = self.min(Self::LONGEST).0;
         Duration::from_secs((8 + u64::from(code % 8)) << (code / 8))
     }
+
+    /// What a wait is a part of. A longer life than the default makes no bundle wait longer.
+    pub fn pace(self) -> Duration {
+        self.min(Self::DEFAULT).duration()
+    }
 }
 
 /// Names an envelope by all of its bytes, so an altered copy can't stand for the true one.

@@ -46,6 +46,9 @@ pub struct Region {
     pub origin: Option<Position>,
     /// Walk-up phones may call for help and read alerts, but not chat.
     pub bars_walk_up_chat: bool,
+    /// See [`Region::lifetime`]. A signed plan has it apart, as earlier versions had none.
+    #[serde(skip)]
+    pub lifetime_days: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +143,15 @@ impl Medium {
 }
 
 impl Region {
+    pub const DEFAULT_LIFETIME: Duration = Duration::from_hours(72);
+    /// What a new region is given. Several hurricanes have cut places off for over a week.
+    pub const ADVISED_LIFETIME_DAYS: u8 = 14;
+
+    /// How long a resident's message is sent for.
+    pub fn lifetime(&self) -> Duration {
+        self.lifetime_days.map_or(Self::DEFAULT_LIFETIME, |days| Duration::from_hours(24 * u64::from(days)))
+    }
+
     pub fn find_node(&self, name: &str) -> Option<NodeId> {
         self.node_ids().find(|&id| self.node(id).name == name)
     }

@@ -1,6 +1,7 @@
 //! Reads `region.toml`. Every limit on a region is stated here, in `parse_radio` or in `survey`.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use crate::input::{Fields, FileError, Names, Value};
@@ -13,6 +14,7 @@ const MOST_NUMBERED: usize = 65_000;
 const MOST_DESKS: usize = 1000;
 /// Each has a share of the air and of every node's store.
 const MOST_ALERTERS: usize = 100;
+const LIFETIME_DAYS: RangeInclusive<u64> = 1..=30;
 /// Wider than any map grid's coordinates.
 pub(crate) const FARTHEST_KM: f64 = 100_000.0;
 
@@ -36,6 +38,7 @@ impl Region {
             "alerter",
             "origin",
             "walk_up_chat",
+            "lifetime_days",
             "antenna_dbi",
             "cable_loss_db",
             "adaptive_power",
@@ -73,6 +76,7 @@ impl Region {
                 Position::parse(value.text()?).map_err(|cause| value.error(cause))
             })?,
             bars_walk_up_chat: file.optional("walk_up_chat", Value::flag)? == Some(false),
+            lifetime_days: file.optional("lifetime_days", |value| Ok(value.whole(LIFETIME_DAYS)? as u8))?,
             nodes,
             channels,
         })

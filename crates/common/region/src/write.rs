@@ -32,6 +32,7 @@ impl Survey {
         if region.bars_walk_up_chat {
             out.put("walk_up_chat", false);
         }
+        region.lifetime_days.inspect(|&days| out.put("lifetime_days", days));
         for (list, role) in REVOKED_LISTS {
             let keys =
                 Vec::from_iter(self.revoked.iter().filter(|it| it.0 == role).map(|it| hex::encode(it.1)));

@@ -62,6 +62,17 @@ fn the_origin_and_the_switch_for_walk_up_chat_are_written_back() {
     assert_eq!(Region::parse(&region.to_toml()), Ok(region));
 }
 
+#[test]
+fn the_lifetime_is_written_back_and_signed() {
+    let with = |line: &str| Region::parse(&format!("{line}\n{}", include_str!("full.toml")));
+    for (line, hours) in [("", 72), ("lifetime_days = 14", 336), ("lifetime_days = 30", 720)] {
+        let region = Region::parse(&with(line).unwrap().to_toml()).unwrap();
+        let plan = Plan::open(&key(1).sign(&Plan::unkeyed(region)), &key(1).id()).unwrap();
+        assert_eq!(plan.region.lifetime().as_secs(), hours * 3600);
+    }
+    assert!(["0", "31", "'long'"].iter().all(|days| with(&format!("lifetime_days = {days}")).is_err()));
+}
+
 /// `version-3.plan` is `version-2.toml` with an alerter, after a spare key had replaced the operator's. That key was
 /// `operator-1.key`, and is now `operator-2.key`.
 #[test]

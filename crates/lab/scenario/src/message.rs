@@ -52,7 +52,7 @@ pub enum Body {
 pub struct Digest(pub [u8; 8]);
 
 impl Message {
-    pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(72 * 3600);
+    pub const DEFAULT_LIFETIME: Duration = harbor_region::Region::DEFAULT_LIFETIME;
 
     pub fn body_len(&self) -> usize {
         match &self.body {

@@ -25,7 +25,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(72 * 3600);
+    pub const DEFAULT_LIFETIME: Duration = harbor_region::Region::DEFAULT_LIFETIME;
 }
 
 /// Whether the resident wants to hear from someone.

@@ -32,14 +32,20 @@ pub enum Lateness {
     Presumed(OverdueBy),
     /// The app has counted it. Only this is final.
     Ended,
+    /// It is in time, but has gone unconfirmed for as long as the default lifetime.
+    Unconfirmed,
 }
 
 impl Lateness {
     pub fn overdue_by(self) -> Option<OverdueBy> {
         match self {
             Self::Overdue(by) | Self::Presumed(by) => Some(by),
-            Self::InTime | Self::Ended => None,
+            Self::InTime | Self::Ended | Self::Unconfirmed => None,
         }
+    }
+
+    pub(crate) fn is_label(self) -> bool {
+        !matches!(self, Self::InTime | Self::Ended)
     }
 
     pub fn is_reported(self) -> bool {
@@ -96,6 +102,15 @@ impl Expiry {
 
     pub fn with_told(self, told: Lateness) -> Self {
         Self { told, ..self }
+    }
+
+    /// As if the lifetime were so much shorter.
+    pub fn earlier_by(mut self, span: Duration) -> Self {
+        let Readings { steady, counted, device, gateway, .. } = &mut self.due.0;
+        for at in [steady, counted, device, gateway, &mut self.end, &mut self.soonest] {
+            *at = Instant::ZERO + (*at - Instant::ZERO).saturating_sub(span);
+        }
+        self
     }
 
     /// For a second word on the same messages.

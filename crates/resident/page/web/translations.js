@@ -739,6 +739,12 @@ export default {
     "可能是在被屏蔽期间写的",
   ],
   Overdue: ["Atrasado", "An reta", "已逾期"],
+  "Not confirmed yet": ["Aún sin confirmar", "Poko konfime", "尚未确认"],
+  "Nothing has been confirmed in three days.": [
+    "No ha llegado ninguna confirmación en tres días.",
+    "Pa gen okenn konfimasyon depi twa jou.",
+    "三天来没有收到任何确认。",
+  ],
   "The app keeps trying.": ["La aplicación sigue intentándolo.", "Aplikasyon an kontinye eseye.", "应用仍在尝试发送。"],
   "A message is overdue.": ["Un mensaje está atrasado.", "Yon mesaj an reta.", "有一条消息逾期未到。"],
   "{count} messages are overdue.": [

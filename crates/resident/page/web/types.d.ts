@@ -394,7 +394,7 @@ known_as: string | null, };
 
 export type Output = { "answer": JsonValue } | { "problem": Problem } | { "status": Status };
 
-export type Overdue = "device" | "gateway" | "device_and_gateway" | "date" | "age";
+export type Overdue = "device" | "gateway" | "device_and_gateway" | "date" | "age" | "unconfirmed";
 
 export type Pace = "offline" | "displaced" | "unknown" | "fast" | "slow" | "no_path";
 

@@ -78,12 +78,14 @@ const OVERDUE = {
   device_and_gateway: () => t("The time has run out by this device’s clock and the gateway’s."),
   date: () => t("The time has run out by the date on their next message."),
   age: () => t("The time has run out by the network’s count."),
+  unconfirmed: () => t("Nothing has been confirmed in three days."),
 };
 
 /** @param {Message} message */
 export function ownState({ state, call, author, overdue }) {
   if (overdue && (state === "saved" || state === "expired")) {
-    return { icon: "clock", text: t("Overdue"), meaning: `${OVERDUE[overdue]()} ${t("The app keeps trying.")}` };
+    const text = overdue === "unconfirmed" ? t("Not confirmed yet") : t("Overdue");
+    return { icon: "clock", text, meaning: `${OVERDUE[overdue]()} ${t("The app keeps trying.")}` };
   }
   if (call && !["received", "vacant", "withheld"].includes(state)) return progress(call);
   if (state === "colleagues")

@@ -13,6 +13,7 @@ mod forgery;
 mod full_modem;
 mod harsh;
 mod holders;
+mod lifetimes;
 mod mirrors;
 mod plaintext;
 mod probes;

@@ -93,7 +93,7 @@ impl Story {
         [from, to]: [ResidentId; 2],
         bytes: usize,
     ) -> MessageId {
-        let (id, lifetime) = (MessageId::Number(self.steps.len() as u64), Message::DEFAULT_LIFETIME);
+        let (id, lifetime) = (MessageId::Number(self.steps.len() as u64), self.region.lifetime());
         self.at(
             at_s,
             Action::Send(Message { id: id.clone(), from, to, class, body: Body::Bytes(bytes), lifetime }),

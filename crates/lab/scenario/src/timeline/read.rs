@@ -138,13 +138,14 @@ impl Reader {
     }
 }
 
-/// Everything that a line may name.
+/// Everything that a line may name or leave out.
 struct Directory {
     nodes: Names,
     residents: Names,
     links: Names,
     channels: Names,
     carriers: [Paths; CARRIERS.len()],
+    lifetime: Duration,
 }
 
 impl Directory {
@@ -155,6 +156,7 @@ impl Directory {
             links: Names::of("link", region.links.iter().map(|link| &*link.name)),
             channels: Names::of("channel", region.channels.iter().map(|channel| &*channel.name)),
             carriers: CARRIERS.map(|(_, medium)| Paths::of_carrier(region, medium)),
+            lifetime: region.lifetime(),
         }
     }
 
@@ -205,9 +207,7 @@ impl Directory {
             to: self.resident(line, "to")?,
             class: line.require("class")?.word(&CLASSES)?,
             body,
-            lifetime: line
-                .optional("lifetime_s", |span| span.seconds(0.0))?
-                .unwrap_or(Message::DEFAULT_LIFETIME),
+            lifetime: line.optional("lifetime_s", |span| span.seconds(0.0))?.unwrap_or(self.lifetime),
         }))
     }
 

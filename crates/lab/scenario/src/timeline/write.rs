@@ -76,7 +76,7 @@ impl<W: Write> Line<'_, W> {
     fn send(&mut self, message: &Message) -> io::Result<&mut Self> {
         self.put("do", "send")?.put("id", &message.id)?;
         self.resident("from", message.from)?.resident("to", message.to)?.put("class", message.class)?;
-        if message.lifetime != Message::DEFAULT_LIFETIME {
+        if message.lifetime != self.region.lifetime() {
             self.put("lifetime_s", seconds(message.lifetime))?;
         }
         match &message.body {

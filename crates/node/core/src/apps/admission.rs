@@ -27,7 +27,7 @@ const BULK_BACKLOG: Duration = Duration::from_secs(1800);
 /// For one file, on all its hops. On a usual modem that is five hours of all its duty.
 const MOST_AIRTIME: Duration = Duration::from_secs(1800);
 
-/// What an app gives a file.
+/// A file must be able to arrive in this time, however long it lives.
 const USUAL_LIFE: Duration = Duration::from_secs(72 * 3600);
 
 /// A file that is kept off the air is copied to its claimants again after this, as repair would by IP.
@@ -190,7 +190,7 @@ impl Apps {
         if cx.now < self.next_excess {
             return Some(self.next_excess - cx.now);
         }
-        let (bytes, life) = (cx.custody.sealed_bytes(key, entry), entry.lifetime.duration());
+        let (bytes, life) = (cx.custody.sealed_bytes(key, entry), entry.lifetime.pace());
         let is_starved = entry.age(cx.custody.clock.second(cx.now)) > life / 8;
         if !is_starved && matches!(refuse_way(cx, target, bytes, life), Some(Refusal::Overload { .. })) {
             return Some(RETRY_AFTER);
@@ -209,7 +209,7 @@ impl Apps {
         if entry.lane != Lane::Bulk {
             return None;
         }
-        let (target, life) = (entry.course.target, entry.lifetime.duration());
+        let (target, life) = (entry.course.target, entry.lifetime.pace());
         let places = addressing::shortcuts(cx, entry.to, target);
         let age = entry.age(cx.custody.clock.second(cx.now));
         let left = (life / 2).checked_sub(age)?;
@@ -250,7 +250,7 @@ impl Apps {
         }
         places
             .into_iter()
-            .try_fold(Refusal::Invalid, |_, at| refuse_way(cx, at, sealed_bytes, lifetime.duration()))
+            .try_fold(Refusal::Invalid, |_, at| refuse_way(cx, at, sealed_bytes, lifetime.pace()))
     }
 }
 

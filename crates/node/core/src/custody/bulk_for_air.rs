@@ -25,7 +25,7 @@ impl<D: Disk> Custody<D> {
             (envelope.sealed.len() as u64, self.quota_bytes * ROOM_PERCENT / 100);
         let sizes = || self.bulk_for_air().map(|(key, entry)| u64::from(self.sealed_bytes(key, &entry)));
         let fits = if sealed_bytes > room_bytes {
-            *age >= envelope.lifetime.duration() / LARGER_AFTER && sizes().all(|bytes| bytes <= room_bytes)
+            *age >= envelope.lifetime.pace() / LARGER_AFTER && sizes().all(|bytes| bytes <= room_bytes)
         } else {
             sizes().filter(|&bytes| bytes <= room_bytes).sum::<u64>() + sealed_bytes <= room_bytes
         };

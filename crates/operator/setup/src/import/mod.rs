@@ -54,7 +54,9 @@ fn build(sheet: &Sheet, path: &Path, options: &ImportOptions) -> Result<Imported
     let sites = sites::sites(sheet, options.antenna, &mut notes)?;
     sites::check_hemisphere(&sheet.header, &sites[0], options.band)?;
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-    let region = Region { name, nodes: sites.iter().map(wiring::node).collect(), ..Region::default() };
+    let (nodes, lifetime_days) =
+        (sites.iter().map(wiring::node).collect(), Some(Region::ADVISED_LIFETIME_DAYS));
+    let region = Region { name, nodes, lifetime_days, ..Region::default() };
     let (positions, residents) = sites.iter().map(|site| (site.position, site.residents)).unzip();
     let premises = sites.iter().map(|site| site.premises).collect();
     let mut survey = Survey { premises, ..Survey::new(region, positions, residents) };

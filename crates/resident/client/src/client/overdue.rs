@@ -16,6 +16,8 @@ use crate::{Draft, Error, Event, Lateness, OverdueBy, Storage};
 
 /// A date that needs nodes to have been down for longer is more likely from a wrong clock.
 const LONGEST_OUTAGE: Duration = Draft::DEFAULT_LIFETIME;
+/// Whatever a message's lifetime, its sender hears by then that nothing has been confirmed.
+const UNCONFIRMED_AFTER: Duration = Draft::DEFAULT_LIFETIME;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -31,6 +33,11 @@ impl Looks {
     /// For a conversation whose gaps may have changed.
     pub fn at_gaps(&mut self, handle: u32) {
         self.0.insert((Instant::ZERO, Subject::Gaps { handle }));
+    }
+
+    pub fn at_new_message(&mut self, serial: u64, message: &Outgoing) {
+        let at = message.sent + UNCONFIRMED_AFTER;
+        self.0.extend((at < message.expiry).then_some((at, Subject::Message { serial })));
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -60,8 +67,10 @@ impl<S: Storage> Client<S> {
             left.min(Lifetime::LONGEST.duration())
         };
         let date = written.unwrap_or(Written::Unknown);
-        // Nothing vouches for the nodes' count. A date comes round again only after the usual lifetime.
-        let most_age = unix.filter(|_| lifetime <= Lifetime::DEFAULT).and_then(|unix| date.most_age(unix));
+        // Nothing vouches for the nodes' count. A date with no round comes again soon after the default lifetime.
+        let is_short = matches!(date, Written::Slot(_, None) | Written::Second(_, None));
+        let most_age =
+            unix.filter(|_| lifetime <= Lifetime::DEFAULT || !is_short).and_then(|unix| date.most_age(unix));
         let dated = date.age(unix, delivery.age).min(most_age.unwrap_or(Duration::MAX));
         let counted = delivery.age.min(dated);
         let is_plausible = |age: &Duration| age.saturating_sub(counted) < LONGEST_OUTAGE;
@@ -112,13 +121,17 @@ impl<S: Storage> Client<S> {
     fn label_message(&mut self, now: &Readings, serial: u64) -> Option<Instant> {
         let message = self.outbox.get(serial).filter(|message| !message.is_expired)?;
         let expiry = message.by_clocks?;
-        let told = expiry.lateness(now);
+        let patience = expiry.earlier_by((message.expiry - message.sent).saturating_sub(UNCONFIRMED_AFTER));
+        let told = match expiry.lateness(now) {
+            Lateness::InTime if patience.lateness(now) != Lateness::InTime => Lateness::Unconfirmed,
+            lateness => lateness,
+        };
         if told != expiry.told {
             self.tell_of_message(&message, told);
             let by_clocks = Some(expiry.with_told(told));
             self.outbox.put(&mut self.records, serial, Outgoing { by_clocks, ..message });
         }
-        expiry.next_change(now).filter(|&at| at < message.expiry)
+        [expiry, patience].iter().filter_map(|it| it.next_change(now)).min().filter(|&at| at < message.expiry)
     }
 
     fn label_gaps(&mut self, now: &Readings, handle: u32) -> Result<Option<Instant>, Error> {
@@ -146,6 +159,6 @@ impl<S: Storage> Client<S> {
 
     fn tell_of_change(&mut self, [old, new]: [Lateness; 2], report: Event, label: Event) {
         self.events.staged.extend((new.is_reported() && !old.is_reported()).then_some(report));
-        self.events.staged.extend(old.overdue_by().or(new.overdue_by()).map(|_| label));
+        self.events.staged.extend((old.is_label() || new.is_label()).then_some(label));
     }
 }

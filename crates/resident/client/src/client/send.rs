@@ -51,6 +51,7 @@ impl<S: Storage> Client<S> {
         if let Ok(serial) = serial {
             self.records.put(Table::Body, serial, &draft.body);
             self.outbox.put(&mut self.records, serial, message);
+            self.looks.at_new_message(serial, &message);
             self.ask_admission(serial, &message, draft.to.mailbox());
         }
         self.events.push(Event::Queued { draft, at: now });

@@ -7,9 +7,8 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lifetime};
+use harbor_region::Region;
 use serde::{Deserialize, Serialize};
-
-use crate::Draft;
 
 /// Codes below this, in one byte, take so many steps off the message's own lifetime. The rest are this
 /// plus the seconds from its writing.
@@ -83,9 +82,11 @@ impl GapExpiry {
     }
 }
 
-/// The default lifetime's code is 1.1% over, which would use up half of the slack.
+/// The codes of the two usual lifetimes are 1.1% and 8% over, which would use up the slack.
 fn nominal(lifetime: Lifetime) -> Duration {
-    if lifetime == Lifetime::DEFAULT { Draft::DEFAULT_LIFETIME } else { lifetime.duration() }
+    let advised = Duration::from_hours(24 * u64::from(Region::ADVISED_LIFETIME_DAYS));
+    let coded = Lifetime(lifetime.0.saturating_sub(1)).duration()..lifetime.duration();
+    [Region::DEFAULT_LIFETIME, advised].into_iter().find(|usual| coded.contains(usual)).unwrap_or(coded.end)
 }
 
 #[cfg(test)]
@@ -101,10 +102,11 @@ mod tests {
         let mut span = |most: Duration| {
             Duration::from_micros((most.as_micros() as f64 * rng.random::<f64>().powi(3)) as u64)
         };
-        let lifetimes = [5, 60, 1800, 250_000, 259_200, 262_000, 3_000_000].map(Duration::from_secs);
+        let lifetimes = [5, 60, 1800, 250_000, 259_200, 262_000, 1_209_600, 1_300_000, 3_000_000]
+            .map(Duration::from_secs);
         for round in 0..100_000 {
-            let (earlier, own) = (lifetimes[round % 7], lifetimes[round / 7 % 7]);
-            let first = Instant::ZERO + Duration::from_secs(1_800_000_000) + span(lifetimes[6]);
+            let (earlier, own) = (lifetimes[round % 9], lifetimes[round / 9 % 9]);
+            let first = Instant::ZERO + Duration::from_secs(1_800_000_000) + span(lifetimes[8]);
             let sent = first + span(earlier * 2);
             let sealed = sent + span(own);
             let arrival = sealed + span(own - (sealed - sent));

@@ -13,6 +13,7 @@ mod devices;
 mod forgery;
 mod forks;
 mod gap_times;
+mod lifetimes;
 mod lives;
 mod order;
 mod people;

@@ -264,6 +264,8 @@ pub enum Overdue {
     Date,
     /// The time that the nodes have counted on that message.
     Age,
+    /// Its lifetime goes on, but nothing has been confirmed in 72 hours.
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

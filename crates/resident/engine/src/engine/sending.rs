@@ -54,7 +54,7 @@ impl Engine {
             self.ensure_consent(known)?;
         }
         self.take_back_identity()?;
-        let draft = Draft { id: label.into(), to, body, lifetime: Draft::DEFAULT_LIFETIME };
+        let draft = Draft { id: label.into(), to, body, lifetime: self.viewer()?.1.plan.region.lifetime() };
         let (client, _) = self.resident()?;
         client.send(now, draft)?;
         if known.is_walk_up {

@@ -72,9 +72,10 @@ impl Engine {
 
     fn send_agreement(&mut self, to: Card, is_walk_up: bool, agreement: Agreement) -> Result<(), Problem> {
         self.take_back_identity()?;
+        let lifetime = self.viewer()?.1.plan.region.lifetime();
         let (now, (client, _)) = (self.now, self.resident()?);
         let (id, body) = (Label::random().into(), Body::without_model(Class::Normal, agreement.bytes()));
-        client.send(now, Draft { id, to, body, lifetime: Draft::DEFAULT_LIFETIME })?;
+        client.send(now, Draft { id, to, body, lifetime })?;
         if is_walk_up {
             client.mark_walk_up(&to.key)?;
         }

@@ -41,6 +41,9 @@ impl Store {
 }
 
 fn label(lateness: Lateness) -> Option<Spelt<Overdue>> {
+    if lateness == Lateness::Unconfirmed {
+        return Some(Spelt(Overdue::Unconfirmed));
+    }
     Some(Spelt(match lateness.overdue_by()? {
         OverdueBy::Device => Overdue::Device,
         OverdueBy::Gateway => Overdue::Gateway,
