@@ -19,23 +19,16 @@ fn every_modem_carries_traffic_both_ways_through_loss() {
 
 #[test]
 fn many_busy_senders_share_a_channel_with_few_collisions() {
-    // 3,600 texts of 64 bytes fill 1,200 frames, which take 700 s.
-    let time = |kind, seed, limit| {
+    let others = [ModemKind::Ideal, ModemKind::Sx1262, ModemKind::MeshCore].map(|kind| (kind, 1));
+    for (kind, seed) in others.into_iter().chain((1..=32).map(|seed| (ModemKind::RNode, seed))) {
         let mut region = region(&[&(0..12).collect::<Vec<_>>()]);
         region.channels[0].loss = 0.05;
         region.equip(kind);
         let mut rig = Rig::new(region, seed);
         (0..12).for_each(|from| _ = rig.send_texts(from, (from + 5) % 12, 300));
-        let began = rig.now;
-        rig.finish(limit);
-        rig.now - began
-    };
-    for kind in [ModemKind::Ideal, ModemKind::Sx1262, ModemKind::MeshCore] {
-        time(kind, 1, secs(900));
+        // 3,600 texts of 64 bytes fill 1,200 frames, which take 700 s.
+        rig.finish(secs(if kind == ModemKind::RNode { 1200 } else { 900 }));
     }
-    // RNodes take 1,030 to 1,340 s, as the dice fall, so one run would say little.
-    let times = Vec::from_iter((1..=32).map(|seed| time(ModemKind::RNode, seed, secs(1400))));
-    assert!(times.iter().sum::<std::time::Duration>() / 32 <= secs(1200), "{times:?}");
 }
 
 #[test]
