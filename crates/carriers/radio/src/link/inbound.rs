@@ -8,9 +8,9 @@ use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Arrival, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::Member;
 use crate::wire::frame::{Fragment, Progress, Received, WINDOW, batch_number};
 use crate::wire::keys::{Key, Nonce};
+use crate::wire::{Member, earlier};
 
 /// The largest bundle fits, with room for others' texts.
 const MOST_BYTES: usize = 9 << 20;
@@ -63,6 +63,16 @@ pub struct Part {
     pub fragments: u32,
     since_began: Duration,
     bytes: Bytes,
+}
+
+impl Part {
+    /// From version 1 of the remnants. Its table changes in length, so it may lose a fragment.
+    pub fn upgrade(self) -> Option<Self> {
+        let (bytes, each) =
+            (earlier::repack(&self.bytes)?, self.bytes.len().checked_div(self.fragments as usize)?);
+        let fragments = bytes.len().checked_div(each)?;
+        Some(Self { fragments: fragments as u32, bytes: bytes.slice(..fragments * each), ..self })
+    }
 }
 
 struct Whole {

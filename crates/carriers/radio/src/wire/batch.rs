@@ -36,7 +36,10 @@ fn row(bundle @ Bundle { envelope, route, age }: &Bundle) -> Row {
     }
 }
 
-fn bundle(Row { style, home, hint, deferral, budget, age_s, .. }: Row, sealed: Bytes) -> Option<Bundle> {
+pub(super) fn bundle(
+    Row { style, home, hint, deferral, budget, age_s, .. }: Row,
+    sealed: Bytes,
+) -> Option<Bundle> {
     let (to, kind) = (Mailbox { home: NodeId(home), hint }, *Kind::ALL.get(usize::from(style.kind))?);
     Some(Bundle {
         envelope: Envelope { to, kind, lifetime: Lifetime(style.lifetime), sealed },
@@ -68,6 +71,20 @@ pub fn pack(lane: Lane, bundles: &[&Bundle]) -> Vec<u8> {
     let mut encoder = Encoder::new();
     table::code(&mut encoder, lane, &rows, usize::MAX).expect("there is no limit");
     encoder.finish(&bodies.concat())
+}
+
+/// All of a bundle but its sealed bytes.
+pub fn head(lane: Lane, bundle: &Bundle) -> Bytes {
+    let envelope = Envelope { sealed: Bytes::new(), ..bundle.envelope };
+    pack(lane, &[&Bundle { envelope, ..bundle.clone() }]).into()
+}
+
+/// The bundle with the route and the age that it had when this was its [`head`].
+pub fn rewind(lane: Lane, bundle: Bundle, head: &Bytes) -> Bundle {
+    match unpack(lane, head, 1).ok().and_then(|mut only| only.pop()?) {
+        Some(then) => Bundle { envelope: bundle.envelope, ..then },
+        None => bundle,
+    }
 }
 
 /// A bundle whose kind or standing is of a later version is `None`.

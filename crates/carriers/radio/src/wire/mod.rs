@@ -6,6 +6,7 @@ mod bits;
 mod brief;
 mod coder;
 mod covers;
+pub mod earlier;
 pub mod frame;
 pub mod hello;
 pub mod keys;

@@ -142,16 +142,17 @@ fn remnants_of_version_2_are_read_unless_they_are_damaged() {
     }
 }
 
-/// Their batches have a table that no neighbour could read now, so those files start again.
+/// These are the samples that 0.4.0 wrote after 31 s, when 9 kB of this file had crossed.
 #[test]
-fn remnants_of_version_1_are_ignored() {
-    let samples: [&[u8]; 2] =
-        [include_bytes!("../remnants-1-sent"), include_bytes!("../remnants-1-received")];
-    for (node, sample) in samples.into_iter().enumerate() {
-        let mut rig = Rig::pair(1, |_| {});
-        let now = rig.now;
-        let none = rig.radio(node).remnants(now);
-        rig.radio(node).restore_remnants(now, sample);
-        assert_eq!(rig.radio(node).remnants(now), none);
-    }
+fn a_file_goes_on_from_the_remnants_of_version_1() {
+    let mut rig = Rig::pair(1, |_| {});
+    let mut file = rig.bundle(1, Kind::Bulk, 15_000);
+    file.envelope.sealed = [&[0x65], &file.envelope.sealed[1..]].concat().into();
+    rig.submit(0, file);
+    (0..2).for_each(|node| rig.kill(node));
+    rig.run(secs(31));
+    restart(&mut rig, 0, include_bytes!("../remnants-1-sent"));
+    restart(&mut rig, 1, include_bytes!("../remnants-1-received"));
+    rig.finish(secs(120));
+    assert!(air_bytes(&mut rig) < 7000, "{} bytes", air_bytes(&mut rig));
 }
