@@ -82,7 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::load(&args.scenario)?;
     args.modem.apply(&mut scenario.region);
     let names = Names::of("node", scenario.region.nodes.iter().map(|node| &*node.name));
-    let lost = args.lost_duty_records.iter().map(|name| Ok(NodeId(names.find(name)? as u16)));
+    let lost = args.lost_duty_records.iter().map(|name| Ok(NodeId::at(names.find(name)?)));
     let options = Options {
         lost_duty_records: lost.collect::<Result<_, String>>().map_err(anyhow::Error::msg)?,
         seed: args.seed,

@@ -25,7 +25,7 @@ pub fn key(plan: &Plan, keys: &NodeKeys, peer: NodeId) -> Result<[u8; 32], Refus
 }
 
 fn header(version: u8, from: NodeId, to: NodeId) -> Vec<u8> {
-    [MAGIC, &[version], &from.0.to_be_bytes(), &to.0.to_be_bytes()].concat()
+    [MAGIC, &[version], &from.number().to_be_bytes(), &to.number().to_be_bytes()].concat()
 }
 
 /// Only the node that a file is for can check its tag. This lets any other be sure that it is not that node.
@@ -81,7 +81,8 @@ pub fn read(
         VERSION => rest = rest.strip_prefix(&check(&tagged[..HEADER_BYTES])).ok_or(Refusal::Forged)?,
         _ => return Err(Refusal::NotBundles),
     }
-    let (from, to) = (NodeId(u16::from_be_bytes([a, b])), NodeId(u16::from_be_bytes([c, d])));
+    let (from, to) =
+        (NodeId::numbered(u16::from_be_bytes([a, b])), NodeId::numbered(u16::from_be_bytes([c, d])));
     let was_for_reader = || {
         let mut hasher = blake3::Hasher::new_keyed(&key(plan, keys, from)?);
         hasher.update(&header(version, from, reader)).update(&tagged[HEADER_BYTES..]);

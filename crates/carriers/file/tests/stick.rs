@@ -32,7 +32,7 @@ fn carrier(id: NodeId) -> Files {
 }
 
 fn bundle(target: u16, kind: Kind, sealed_bytes: usize) -> Bundle {
-    let (to, sealed) = (Mailbox { home: NodeId(target), hint: 1 }, vec![7; sealed_bytes].into());
+    let (to, sealed) = (Mailbox { home: NodeId::numbered(target), hint: 1 }, vec![7; sealed_bytes].into());
     let envelope = Envelope { to, kind, lifetime: Lifetime::DEFAULT, sealed };
     Bundle { envelope, route: Route::to(to.home), age: Duration::from_secs(5) }
 }

@@ -223,7 +223,8 @@ impl Handshake {
 
 /// A secret of the pair, for one purpose on one link, in the direction that starts at `from`.
 fn derive(neighbour: &Neighbour, keys: &NodeKeys, purpose: u8, from: NodeId, nonces: &[Nonce]) -> [u8; 32] {
-    let context = [&[purpose][..], &from.0.to_be_bytes(), &neighbour.link_tag(), nonces.as_flattened()];
+    let context =
+        [&[purpose][..], &from.number().to_be_bytes(), &neighbour.link_tag(), nonces.as_flattened()];
     blake3::keyed_hash(neighbour.pair_key(keys), &context.concat()).into()
 }
 
@@ -234,7 +235,8 @@ fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut 
     let parley_keys = (peer != Peer::Own).then(|| {
         Box::new([[neighbour.local, neighbour.node], [neighbour.node, neighbour.local]].map(|ends| {
             let material =
-                [credentials.keys.gossip(), ends.map(|end| end.0.to_be_bytes()).as_flattened()].concat();
+                [credentials.keys.gossip(), ends.map(|end| end.number().to_be_bytes()).as_flattened()]
+                    .concat();
             Key::new(blake3::derive_key("harbor stream parley", &material), credentials.rng.random())
         }))
     });

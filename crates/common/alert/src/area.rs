@@ -15,19 +15,19 @@ impl Area {
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.is_region() || self.0.iter().any(|&[first, last]| (first..=last).contains(&node.0))
+        self.is_region() || self.0.iter().any(|&[first, last]| (first.into()..=last.into()).contains(&node.0))
     }
 
     /// Those of its listed nodes that `other` lacks, if there are any.
     pub fn without(&self, other: &Self) -> Option<Self> {
-        let nodes = self.0.iter().flat_map(|&[first, last]| first..=last).map(NodeId);
+        let nodes = self.0.iter().flat_map(|&[first, last]| first..=last).map(NodeId::numbered);
         Some(Self::from_iter(nodes.filter(|&node| !other.contains(node)))).filter(|rest| !rest.is_region())
     }
 }
 
 impl FromIterator<NodeId> for Area {
     fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
-        let nodes = Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| node.0)));
+        let nodes = Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(NodeId::number)));
         Self(nodes.chunk_by(|a, b| a + 1 == *b).map(|run| [run[0], run[run.len() - 1]]).collect())
     }
 }

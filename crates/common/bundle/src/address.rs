@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use harbor_region::{Desk, NodeId};
+use harbor_region::{CountyCode, Desk, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// A resident's Ed25519 public key: their whole address.
@@ -23,6 +23,11 @@ pub struct Mailbox {
 impl Mailbox {
     pub fn of(desk: &Desk) -> Self {
         ResidentKey(desk.key).mailbox(desk.home)
+    }
+
+    /// As [`NodeId::across`].
+    pub fn across(self, from: CountyCode, to: CountyCode) -> Self {
+        Self { home: self.home.across(from, to), ..self }
     }
 }
 
@@ -105,6 +110,7 @@ impl Whereabouts {
 
     fn statement(home: NodeId, at: NodeId, stamp_ms: u64) -> Vec<u8> {
         let context = b"harbor whereabouts 1";
-        [context, &home.0.to_be_bytes()[..], &at.0.to_be_bytes(), &stamp_ms.to_be_bytes()].concat()
+        [context, &home.number().to_be_bytes()[..], &at.number().to_be_bytes(), &stamp_ms.to_be_bytes()]
+            .concat()
     }
 }

@@ -302,7 +302,8 @@ impl Challenge {
     }
 
     fn statement(&self, home: NodeId) -> Vec<u8> {
-        [b"harbor attach 1", &self.node.0.to_be_bytes()[..], &home.0.to_be_bytes(), &self.nonce].concat()
+        [b"harbor attach 1", &self.node.number().to_be_bytes()[..], &home.number().to_be_bytes(), &self.nonce]
+            .concat()
     }
 }
 

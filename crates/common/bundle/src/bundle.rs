@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Kind};
+use crate::{Envelope, Kind, Trail};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -17,6 +17,7 @@ pub struct Bundle {
 
 /// The hints that nodes may change. False ones cost only time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "WireRoute", into = "WireRoute")]
 pub struct Route {
     /// The node that the bundle is bound for: the home, an heir, or where a note points.
     pub target: NodeId,
@@ -28,6 +29,39 @@ pub struct Route {
     pub overland: bool,
     /// It binds only the node that has just been handed the bundle.
     pub budget: Budget,
+    pub trail: Trail,
+}
+
+type WireRoute = (NodeId, u8, Standing, Deferral, Met, Budget);
+
+/// The first two are written as a flag is, so mail that stays in its county has no bytes for a trail.
+#[derive(Serialize, Deserialize)]
+enum Met {
+    Nothing,
+    Cut,
+    Border { overland: bool, trail: Trail },
+}
+
+impl From<Route> for WireRoute {
+    fn from(Route { target, redirects, standing, deferral, overland, budget, trail }: Route) -> Self {
+        let met = match (trail, overland) {
+            (Trail::NONE, false) => Met::Nothing,
+            (Trail::NONE, true) => Met::Cut,
+            _ => Met::Border { overland, trail },
+        };
+        (target, redirects, standing, deferral, met, budget)
+    }
+}
+
+impl From<WireRoute> for Route {
+    fn from((target, redirects, standing, deferral, met, budget): WireRoute) -> Self {
+        let (overland, trail) = match met {
+            Met::Nothing => (false, Trail::NONE),
+            Met::Cut => (true, Trail::NONE),
+            Met::Border { overland, trail } => (overland, trail),
+        };
+        Self { target, redirects, standing, deferral, overland, budget, trail }
+    }
 }
 
 /// The hops that a bundle may still make. Each hop lowers it, in this order of the fields.
@@ -136,6 +170,7 @@ impl Route {
             deferral: Deferral::NONE,
             overland: false,
             budget: Budget::FULL,
+            trail: Trail::NONE,
         }
     }
 }

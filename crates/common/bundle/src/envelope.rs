@@ -109,7 +109,7 @@ pub struct Envelope {
 impl Envelope {
     pub fn id(&self) -> BundleId {
         let ([home_high, home_low], [hint_high, hint_low]) =
-            (self.to.home.0.to_be_bytes(), self.to.hint.to_be_bytes());
+            (self.to.home.number().to_be_bytes(), self.to.hint.to_be_bytes());
         let mut id = [0; 16];
         blake3::Hasher::new()
             .update(&[home_high, home_low, hint_high, hint_low, self.kind as u8, self.lifetime.0])

@@ -46,7 +46,7 @@ enum Event {
 }
 
 fn node(desk: usize) -> NodeId {
-    NodeId(desk as u16)
+    NodeId::at(desk)
 }
 
 fn stop(desk: usize) -> Stop {

@@ -14,8 +14,8 @@ pub struct Districts {
 impl Districts {
     pub fn of(region: &Region) -> Self {
         let plan = Plan::unkeyed(region.clone());
-        let gateways =
-            Vec::from_iter(region.node_ids().filter(|&id| region.node(id).kind == NodeKind::Gateway));
+        let own = region.node_ids().filter(|&id| !region.is_guest(id));
+        let gateways = Vec::from_iter(own.filter(|&id| region.node(id).kind == NodeKind::Gateway));
         let (mut numbers, mut names) = (BTreeMap::new(), Vec::new());
         let mut number = |anchor: NodeId| {
             *numbers.entry(plan.island_of(anchor)).or_insert_with(|| {

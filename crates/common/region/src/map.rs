@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Radio, Site};
+use crate::{NodeId, Position, Radio, Site, Treaties};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -21,10 +21,6 @@ macro_rules! index_type {
 }
 pub(crate) use index_type;
 
-index_type! {
-    /// A node's place in [`Region::nodes`]. Contact cards hold it, so it never changes.
-    NodeId
-}
 index_type! {
     /// A link's place in [`Region::links`].
     LinkId
@@ -49,6 +45,8 @@ pub struct Region {
     /// See [`Region::lifetime`]. A signed plan has it apart, as earlier versions had none.
     #[serde(skip)]
     pub lifetime_days: Option<u8>,
+    #[serde(skip)]
+    pub treaties: Option<Treaties>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +159,7 @@ impl Region {
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.nodes.len() as u16).map(NodeId)
+        (0..self.nodes.len()).map(NodeId::at)
     }
 
     pub fn distance_km(&self, a: NodeId, b: NodeId) -> f64 {

@@ -77,6 +77,7 @@ impl Region {
             })?,
             bars_walk_up_chat: file.optional("walk_up_chat", Value::flag)? == Some(false),
             lifetime_days: file.optional("lifetime_days", |value| Ok(value.whole(LIFETIME_DAYS)? as u8))?,
+            treaties: None,
             nodes,
             channels,
         })
@@ -99,7 +100,7 @@ pub(crate) fn name(fields: Fields) -> Result<String, FileError> {
 }
 
 pub(crate) fn node_id(value: &Value, nodes: &Names) -> Result<NodeId, FileError> {
-    Ok(NodeId(value.among(nodes)? as u16))
+    Ok(NodeId::at(value.among(nodes)?))
 }
 
 pub(crate) fn share(fields: Fields, key: &str) -> Result<Option<f64>, FileError> {

@@ -67,8 +67,8 @@ impl Plan {
     /// `keys` has an entry for each node, and `None` for a revoked one.
     pub fn new(region: Region, mut keys: Vec<Option<PublicKey>>) -> Self {
         assert_eq!(keys.len(), region.nodes.len());
-        for (key, node) in keys.iter_mut().zip(&region.nodes) {
-            key.take_if(|_| node.revoked);
+        for (key, node) in keys.iter_mut().zip(region.node_ids()) {
+            key.take_if(|_| region.node(node).revoked || region.is_guest(node));
         }
         let is_live = |node: NodeId| keys[node.index()].is_some();
         let (island_of, islands) =
@@ -104,9 +104,15 @@ impl Plan {
         !self.region.bars_walk_up_chat
     }
 
-    /// `None` for a node that is revoked or not in the region.
+    /// `None` for a node that is revoked, a guest, or not in the region.
     pub fn key(&self, node: NodeId) -> Option<&PublicKey> {
         self.keys.get(node.index())?.as_ref()
+    }
+
+    /// The key of a node that may be handed mail: one of this region's, or a guest whose treaty stands.
+    pub fn peer_key(&self, node: NodeId) -> Option<&PublicKey> {
+        let guest = || self.region.guest(node).filter(|_| !self.region.node(node).revoked);
+        self.key(node).or_else(|| guest().map(|guest| &guest.key))
     }
 
     /// Where mail for a home waits, in order of preference. The home comes first, even if it is
@@ -116,7 +122,13 @@ impl Plan {
     }
 
     /// The first of [`Self::heirs`] that stands. Nodes that are cut off from all of those choose one of their own.
+    /// A home abroad stands for all of its county, which finds its heir, so only its refuge comes after it.
     pub fn first_heir(&self, home: NodeId, mut stands: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
+        if home.is_abroad() {
+            return Some(home)
+                .filter(|&home| stands(home))
+                .or_else(|| self.region.refuge_of(home).into_iter().find(|&node| stands(node)));
+        }
         let listed = Some(self.heirs(home)).filter(|heirs| !heirs.is_empty())?;
         let first = listed.iter().copied().find(|&node| stands(node));
         first.or_else(|| heirs::by_distance(self, home, stands).first().copied())

@@ -80,7 +80,7 @@ pub(crate) fn lost_caller(dice: &mut Dice, from: ResidentId, storm: Duration) ->
 }
 
 pub(crate) fn hung_disk(dice: &mut Dice, nodes: usize, storm: Duration) -> Episode {
-    let (nodes, at) = (vec![NodeId(dice.within(0..nodes) as u16)], dice.time(storm));
+    let (nodes, at) = (vec![NodeId::at(dice.within(0..nodes))], dice.time(storm));
     let state = DiskState::Slow(storm.max(Duration::from_secs(600)));
     Episode { steps: vec![Step { at, action: Action::Disk { nodes, state } }], ..Episode::default() }
 }

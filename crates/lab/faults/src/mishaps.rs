@@ -188,7 +188,7 @@ impl Fates<'_> {
     }
 
     fn node(&mut self) -> NodeId {
-        NodeId(self.dice.within(0..self.region.nodes.len()) as u16)
+        NodeId::at(self.dice.within(0..self.region.nodes.len()))
     }
 
     fn resident(&mut self) -> ResidentId {

@@ -145,7 +145,7 @@ impl Surveyor<'_> {
     }
 
     fn node(&mut self, kind: NodeKind, place: usize) -> NodeId {
-        let id = NodeId(self.region.nodes.len() as u16);
+        let id = NodeId::at(self.region.nodes.len());
         let is_tiny = self.has_tiny_stores && self.dice.chance(0.6);
         self.region.nodes.push(Node {
             name: format!("{kind:?}-{}", id.0).to_lowercase(),

@@ -19,7 +19,7 @@ fn scenario() -> Scenario {
     region.nodes[0].name = MARKUP.into();
     (region.name, region.links[0].name, region.channels[0].name) =
         (MARKUP.into(), MARKUP.into(), MARKUP.into());
-    let homes = [0, region.nodes.len() as u16 - 1].map(NodeId);
+    let homes = [0, region.nodes.len() as u16 - 1].map(NodeId::numbered);
     let residents = homes.map(|home| Resident { name: format!("{MARKUP}{}", home.0), home });
     let fiber = Paths::of_carrier(&region, Some(Medium::Fiber));
     let (from, to, body) = (ResidentId(0), ResidentId(1), Body::Text("Help".into()));

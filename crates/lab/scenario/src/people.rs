@@ -45,7 +45,7 @@ pub fn read_residents(path: &Path, region: &Region) -> Result<(Vec<Resident>, Na
     let mut residents = Vec::new();
     read_rows(path, ["name", "home"], |[name, home]| {
         names.add(name)?;
-        let id = NodeId(nodes.find(home)? as u16);
+        let id = NodeId::at(nodes.find(home)?);
         if region.node(id).kind == NodeKind::Relay {
             return Err(format!("{} is a relay, and a home is a gateway or radio node", quoted(home)));
         }

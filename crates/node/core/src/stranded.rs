@@ -25,6 +25,8 @@ pub fn copies(
     directory: &Directory,
     suits: impl Fn(NodeId) -> bool,
 ) -> Option<Vec<Ticket>> {
+    // A stick goes between nodes of one region, and the plan does not say where any other is.
+    let suits = |node: NodeId| !node.is_abroad() && suits(node);
     let claimants = directory.claimants(entry.to).filter(|_| entry.role != Role::Note);
     let places = Vec::from_iter(claimants.map(|claimant| claimant.at));
     let (own, home) = (entry.course, Course::to(entry.to.home, Stage::Open));
@@ -56,8 +58,10 @@ pub fn copies(
 /// `None` if the bundle has left meanwhile.
 pub fn copy<D: Disk>(now: Instant, custody: &mut Custody<D>, offered: Ticket) -> io::Result<Option<Bundle>> {
     let key = Key(offered.0 as u32);
-    let course =
-        Course::to(NodeId((offered.0 >> 32) as u16), Stage::from_redirects((offered.0 >> 48) as u8 & 3));
+    let course = Course::to(
+        NodeId::numbered((offered.0 >> 32) as u16),
+        Stage::from_redirects((offered.0 >> 48) as u8 & 3),
+    );
     if custody.index.get(key).is_none_or(|entry| ticket(key, &entry, course) != offered) {
         return Ok(None);
     }

@@ -29,7 +29,7 @@ const PROVIDERS: [[u16; 2]; 2] = [[0, 1], [1, 2]];
 fn segments() -> Vec<Segment> {
     let segment = |members: [u16; 2]| Segment {
         name: format!("satellite-{}", members[0]),
-        members: members.map(NodeId).to_vec(),
+        members: members.map(NodeId::numbered).to_vec(),
         hearers: None,
         delay: TURN,
         bytes_per_s: f64::from(PACKET_BYTES - HEADER_BYTES) / TURN.as_secs_f64(),
@@ -142,9 +142,15 @@ impl Sky {
         let graph = Arc::new(Graph::new(Arc::new(Plan::with_seeded_keys(region, 1).0), vec![segments()]));
         let start = |me: u16| {
             let own = (0..).map(SegmentId).zip(PROVIDERS).filter(|(_, members)| members.contains(&me));
-            let contacts = own.map(|(segment, [a, b])| Contact { segment, peer: NodeId(a + b - me) });
-            let node =
-                Node::open(Instant::ZERO, graph.clone(), NodeId(me), [me as u8; 32], MemoryDisk::default());
+            let contacts =
+                own.map(|(segment, [a, b])| Contact { segment, peer: NodeId::numbered(a + b - me) });
+            let node = Node::open(
+                Instant::ZERO,
+                graph.clone(),
+                NodeId::numbered(me),
+                [me as u8; 32],
+                MemoryDisk::default(),
+            );
             (node.unwrap(), Terminal { contacts: contacts.collect(), ..Terminal::default() })
         };
         let mut sky = Self { now: Instant::ZERO, nodes: (0..3).map(start).collect(), heard: Vec::new() };
@@ -158,7 +164,7 @@ impl Sky {
     }
 
     fn post(&mut self, from: usize, to: usize, class: Class, sealed: Vec<u8>) {
-        let to = ResidentKey::of(&signing(to)).mailbox(NodeId(to as u16));
+        let to = ResidentKey::of(&signing(to)).mailbox(NodeId::at(to));
         let envelope =
             Envelope { to, kind: class.kind(), lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
         let submit =
@@ -184,12 +190,12 @@ impl Sky {
         while let Some((contact, payload)) = self.nodes[index].1.uplink.pop_front() {
             self.nodes[contact.peer.index()]
                 .1
-                .receive(Contact { peer: NodeId(index as u16), ..contact }, payload);
+                .receive(Contact { peer: NodeId::at(index), ..contact }, payload);
         }
         while let Some((_, Packet { body, .. })) = self.nodes[index].0.poll_app() {
             match &body {
                 ToApp::Challenge(challenge) => {
-                    let (key, home) = (ResidentKey::of(&signing(index)), NodeId(index as u16));
+                    let (key, home) = (ResidentKey::of(&signing(index)), NodeId::at(index));
                     let proof = challenge.prove(&signing(index), home);
                     let attach = Attach { key, home, proof, note: None, previous: None, has_moved: false };
                     self.say(index, ToNode::Attach(Box::new(attach)));

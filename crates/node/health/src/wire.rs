@@ -54,7 +54,9 @@ impl Cipher {
                 .unwrap_or(u16::MAX);
             let flags =
                 item.edition << EDITION_SHIFT | if item.flag { FLAG } else { 0 } | item.record.len() as u8;
-            body.extend([item.node.0.to_be_bytes(), [item.serial, flags], age.to_be_bytes()].as_flattened());
+            body.extend(
+                [item.node.number().to_be_bytes(), [item.serial, flags], age.to_be_bytes()].as_flattened(),
+            );
             body.extend(&item.record);
         }
         self.apply(sender, &nonce, &mut body);
@@ -71,7 +73,7 @@ impl Cipher {
             let record;
             (record, rest) = after.split_at_checked((flags & LENGTH_MASK).into())?;
             items.push(Item {
-                node: NodeId(u16::from_be_bytes([n0, n1])),
+                node: NodeId::numbered(u16::from_be_bytes([n0, n1])),
                 serial,
                 edition: flags >> EDITION_SHIFT,
                 flag: flags & FLAG != 0,
@@ -85,7 +87,7 @@ impl Cipher {
     fn apply(&self, sender: NodeId, nonce: &[u8; NONCE_BYTES], body: &mut [u8]) {
         let mut stream = vec![0; body.len()];
         blake3::Hasher::new_keyed(&self.0)
-            .update(&sender.0.to_be_bytes())
+            .update(&sender.number().to_be_bytes())
             .update(nonce)
             .finalize_xof()
             .fill(&mut stream);

@@ -75,7 +75,7 @@ fn mark(card: Card, operator: &OperatorId, region: &Region) -> Option<[u8; 2]> {
 
 impl fmt::Display for PrintedCard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [&self.card.key.0[..], &self.card.home.0.to_be_bytes()].concat();
+        let mut bytes = [&self.card.key.0[..], &self.card.home.number().to_be_bytes()].concat();
         if let Some([high, low]) = self.mark {
             bytes.extend([high, low, if self.is_walk_up { WALK_UP } else { 0 }]);
         }
@@ -104,7 +104,7 @@ impl FromStr for PrintedCard {
             [high, low, flags, _, _, _] => (Some([high, low]), flags == WALK_UP),
             _ => (None, false),
         };
-        let card = Card { key: ResidentKey(*key), home: NodeId(u16::from_be_bytes(*home)) };
+        let card = Card { key: ResidentKey(*key), home: NodeId::numbered(u16::from_be_bytes(*home)) };
         let printed = Self { card, is_walk_up, mark };
         if printed.to_string() != text {
             return Err(CardError::Mistyped);

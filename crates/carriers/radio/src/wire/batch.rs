@@ -9,7 +9,7 @@ use harbor_region::NodeId;
 
 use super::Malformed;
 use super::coder::{Decoder, Encoder};
-use super::table::{self, Row, Style};
+use super::table::{self, Abroad, Row, Style};
 
 /// About the most that the table adds to each bundle's sealed bytes.
 pub const HEADER_BYTES: usize = 4;
@@ -24,9 +24,14 @@ fn row(bundle @ Bundle { envelope, route, age }: &Bundle) -> Row {
             standing: route.standing as u8,
             lifetime: envelope.lifetime.0,
             redirects: route.redirects,
-            target: (route.target != envelope.to.home).then_some(route.target.0),
+            target: (route.target != envelope.to.home).then_some(route.target.number()),
+            abroad: Abroad {
+                home: envelope.to.home.county(),
+                target: route.target.county(),
+                trail: route.trail,
+            },
         },
-        home: envelope.to.home.0,
+        home: envelope.to.home.number(),
         hint: envelope.to.hint,
         deferral: route.deferral.0,
         budget: route.budget.metered,
@@ -40,7 +45,10 @@ pub(super) fn bundle(
     Row { style, home, hint, deferral, budget, age_s, .. }: Row,
     sealed: Bytes,
 ) -> Option<Bundle> {
-    let (to, kind) = (Mailbox { home: NodeId(home), hint }, *Kind::ALL.get(usize::from(style.kind))?);
+    let node =
+        |number, county: Option<_>| county.into_iter().fold(NodeId::numbered(number), NodeId::in_county);
+    let (to, kind) =
+        (Mailbox { home: node(home, style.abroad.home), hint }, *Kind::ALL.get(usize::from(style.kind))?);
     Some(Bundle {
         envelope: Envelope { to, kind, lifetime: Lifetime(style.lifetime), sealed },
         route: Route {
@@ -49,7 +57,8 @@ pub(super) fn bundle(
             redirects: style.redirects,
             budget: Budget { metered: budget, ..Budget::FULL },
             overland: style.overland,
-            ..Route::to(NodeId(style.target.unwrap_or(home)))
+            trail: style.abroad.trail,
+            ..Route::to(style.target.map_or(to.home, |target| node(target, style.abroad.target)))
         },
         age: Duration::from_secs(age_s.into()),
     })
@@ -103,6 +112,8 @@ pub fn unpack(lane: Lane, packed: &Bytes, most_bundles: usize) -> Result<Vec<Opt
 
 #[cfg(test)]
 mod tests {
+    use harbor_bundle::Trail;
+    use harbor_region::CountyCode;
     use rand::seq::IndexedRandom;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -119,7 +130,13 @@ mod tests {
             lifetime: number() as u8,
             redirects: number() as u8,
             target: (number() == 0).then(|| number() as u16),
+            abroad: Abroad::default(),
         };
+        let [home, target, dead_ends @ ..] =
+            [(); 5].map(|()| (number() as u16).try_into().ok().map(CountyCode));
+        let trail = Trail { crossings: number() as u8, is_overland: number() == 0, dead_ends };
+        let style =
+            if number() == 0 { Style { abroad: Abroad { home, target, trail }, ..style } } else { style };
         let row = Row {
             style: if number() > 2 { style } else { Style { kind: Kind::Normal as u8, ..Style::default() } },
             home: number() as u16,

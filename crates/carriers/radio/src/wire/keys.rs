@@ -29,7 +29,7 @@ pub struct LinkKeys {
 impl LinkKeys {
     pub fn between(me: NodeId, keys: &NodeKeys, peer: NodeId, public: &PublicKey) -> Self {
         let pair = Key(keys.pair_with(public).derive("harbor radio link"));
-        let from = |sender: NodeId| pair.derive(&[&[VERSION], &sender.0.to_be_bytes()]);
+        let from = |sender: NodeId| pair.derive(&[&[VERSION], &sender.number().to_be_bytes()]);
         Self { outbound: from(me), inbound: from(peer) }
     }
 }

@@ -4,13 +4,16 @@
 //! says that the rows before it did not. Nothing is carried from one batch to the next.
 
 use harbor_bundle::cover::Cover;
-use harbor_bundle::{Kind, Lane, Lifetime, Standing};
+use harbor_bundle::{Kind, Lane, Lifetime, Standing, Trail};
+use harbor_region::CountyCode;
 
 use super::Malformed;
 use super::coder::{CHANCE_BITS, Coder, Flag, Number, Repeating};
 use super::covers::Covers;
 
 const NODE_ORDER: u32 = 9;
+/// In place of a kind, it says that an [`Abroad`] comes first. So mail that stays in its county has no bits for that.
+const ABROAD: u8 = 7;
 const HINTS: u64 = 1 << u16::BITS;
 
 /// The fields that seldom differ.
@@ -23,6 +26,36 @@ pub struct Style {
     pub redirects: u8,
     /// `None` for the home.
     pub target: Option<u16>,
+    pub abroad: Abroad,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Abroad {
+    pub home: Option<CountyCode>,
+    pub target: Option<CountyCode>,
+    pub trail: Trail,
+}
+
+impl Abroad {
+    fn code(self, coder: &mut impl Coder) -> Self {
+        let home = county(coder, self.home);
+        let is_elsewhere = { Flag::SELDOM }.code(coder, self.target != self.home);
+        let target = if is_elsewhere { county(coder, self.target) } else { home };
+        let mut trail = Trail {
+            crossings: byte(Number::new(1).code(coder, self.trail.crossings)),
+            is_overland: { Flag::EVEN }.code(coder, self.trail.is_overland),
+            ..Trail::NONE
+        };
+        if { Flag::RARE }.code(coder, self.trail.dead_ends != trail.dead_ends) {
+            trail.dead_ends = self.trail.dead_ends.map(|it| county(coder, it));
+        }
+        Self { home, target, trail }
+    }
+}
+
+fn county(coder: &mut impl Coder, county: Option<CountyCode>) -> Option<CountyCode> {
+    { Flag::EVEN }.code(coder, county.is_some()).then_some(())?;
+    (coder.bits(u16::BITS, county.map_or(0, |it| it.0.get())) as u16).try_into().ok().map(CountyCode)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,9 +93,15 @@ impl Style {
             [Kind::Emergency, Kind::UrgentReceipt, Kind::Normal, Kind::Receipt, Kind::Bulk][lane as usize];
         let overland = !{ Flag::SELDOM }.code(coder, !self.overland);
         let (standing, Lifetime(lifetime)) = (Standing::Fresh as u8, Lifetime::DEFAULT);
-        let mut style = Self { overland, kind: kind as u8, standing, lifetime, redirects: 0, target: None };
-        if { Flag::SELDOM }.code(coder, self != style) {
-            style.kind = coder.bits(3, self.kind) as u8;
+        let mut style = Self { overland, kind: kind as u8, standing, lifetime, ..Self::default() };
+        let given = if self.abroad == style.abroad { self.kind } else { ABROAD };
+        let mut kind = { Flag::SELDOM }.code(coder, self != style).then(|| coder.bits(3, given) as u8);
+        if kind == Some(ABROAD) {
+            style.abroad = self.abroad.code(coder);
+            kind = { Flag::SELDOM }.code(coder, self != style).then(|| coder.bits(3, self.kind) as u8);
+        }
+        if let Some(kind) = kind {
+            style.kind = kind;
             let small = [self.lifetime ^ lifetime, self.standing, self.redirects];
             [style.lifetime, style.standing, style.redirects] =
                 small.map(|it| byte(Number::new(0).code(coder, it)));

@@ -57,7 +57,7 @@ pub fn node(number: usize, kind: NodeKind) -> Node {
 }
 
 pub fn id(node: usize) -> NodeId {
-    NodeId(node as u16)
+    NodeId::at(node)
 }
 
 /// The first hop of a shortest way to each other node.

@@ -38,7 +38,7 @@ const SERVICE: u16 = u16::from_be_bytes(*b"HR");
 
 /// Node number 0 means "nobody" in the ipn scheme.
 fn node_number(node: NodeId) -> u32 {
-    u32::from(node.0) + 1
+    u32::from(node.number()) + 1
 }
 
 /// The node's name in a TCPCL session.

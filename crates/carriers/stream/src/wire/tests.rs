@@ -86,7 +86,8 @@ fn an_unknown_extension_is_skipped_unless_it_is_critical() {
 #[test]
 fn a_damaged_bundle_never_gives_another_payload() {
     let (lifetime, age) = (Duration::from_secs(60), Duration::MAX);
-    let header = Header { source: NodeId(0), destination: NodeId(u16::MAX), sequence: 5, lifetime, age };
+    let header =
+        Header { source: NodeId(0), destination: NodeId::numbered(u16::MAX), sequence: 5, lifetime, age };
     let mut bundle = Vec::new();
     bpv7::write(&header, b"payload", &mut bundle);
     assert_eq!(bpv7::payload(&bundle), Ok(&b"payload"[..]));

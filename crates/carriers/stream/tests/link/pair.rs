@@ -115,7 +115,7 @@ impl Side {
         let mut seed = [boot; 32];
         seed[0] = end as u8;
         Self {
-            streams: Streams::new(plan, Foreign::NONE, NodeId(end as u16), keys.clone(), seed, now),
+            streams: Streams::new(plan, Foreign::NONE, NodeId::at(end as usize), keys.clone(), seed, now),
             plan: plan.clone(),
             held: Held::default(),
             verdict: |_| Some(Verdict::Kept),

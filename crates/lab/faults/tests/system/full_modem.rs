@@ -51,8 +51,7 @@ fn send_past_the_hall(absentees: u32) {
         .chain((0..TEXTS).map(|number| (200, send(number, BEN))))
         .chain([(500, Action::End)]);
     let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
-    let residents =
-        (0..2 + absentees).map(|n| Resident { name: format!("r{n}"), home: NodeId(n.min(2) as u16) });
+    let residents = (0..2 + absentees).map(|n| Resident { name: format!("r{n}"), home: NodeId(n.min(2)) });
     let contacts = absent.chain([BEN]).map(|other| (ANA, other)).collect();
     let region = Region::parse(REGION).expect("a sound region");
     let scenario = Scenario::new(region, residents.collect(), contacts, steps);

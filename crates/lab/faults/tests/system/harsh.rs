@@ -50,7 +50,7 @@ fn notice(from: ResidentId) -> Notice {
 }
 
 fn go(resident: ResidentId, node: Option<u16>) -> Action {
-    Action::Move { resident, node: node.map(NodeId) }
+    Action::Move { resident, node: node.map(NodeId::numbered) }
 }
 
 fn history(script: &Script) -> Vec<Event> {

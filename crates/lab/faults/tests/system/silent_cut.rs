@@ -29,7 +29,8 @@ fn delivered_in_s(region: &str, homes: [u16; 2], steps: [Action; 2], sent_s: u64
         .into_iter()
         .chain([(sent_s, Action::Send(message)), (3600, Action::End)]);
     let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
-    let residents = [0, 1].map(|n| Resident { name: format!("resident-{n}"), home: NodeId(homes[n]) });
+    let residents =
+        [0, 1].map(|n| Resident { name: format!("resident-{n}"), home: NodeId::numbered(homes[n]) });
     let region = Region::parse(region).expect("a sound region");
     let scenario = Scenario::new(region, residents.into(), vec![(ANA, BEN)], steps);
     let history = play_with(&scenario, &Options::default(), &mut (), false, &[]).0.history;

@@ -74,12 +74,12 @@ impl Story {
     }
 
     pub fn outage(&mut self, node: u16, [from_s, until_s]: [u64; 2]) {
-        self.at(from_s, Action::Kill(vec![NodeId(node)]));
-        self.at(until_s, Action::Start { nodes: vec![NodeId(node)], disk: StartDisk::Kept });
+        self.at(from_s, Action::Kill(vec![NodeId::numbered(node)]));
+        self.at(until_s, Action::Start { nodes: vec![NodeId::numbered(node)], disk: StartDisk::Kept });
     }
 
     pub fn go(&mut self, at_s: u64, resident: ResidentId, node: u16) {
-        self.at(at_s, Action::Move { resident, node: Some(NodeId(node)) });
+        self.at(at_s, Action::Move { resident, node: Some(NodeId::numbered(node)) });
     }
 
     pub fn send(&mut self, at_s: u64, pair: [ResidentId; 2], bytes: usize) -> MessageId {
@@ -113,7 +113,7 @@ impl Story {
     pub fn play_through(mut self, tap: &mut dyn Tap, end_s: u64, limits: &[&str]) -> Outcome {
         self.at(end_s, Action::End);
         self.steps.sort_by_key(|step| step.at);
-        let resident = |(name, home): (String, _)| Resident { name, home: NodeId(home) };
+        let resident = |(name, home): (String, _)| Resident { name, home: NodeId::numbered(home) };
         let homes = self.homes.into_iter().chain([self.region.nodes.len() as u16 - 1]).chain(self.crowd);
         let residents = ["ann", "bob", "cai"]
             .map(String::from)

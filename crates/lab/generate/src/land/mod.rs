@@ -106,7 +106,7 @@ impl Land {
 
     pub fn node(&mut self, name: String, kind: NodeKind, spot_km: [f64; 2]) -> NodeId {
         self.region.nodes.push(Node::new(name, kind, spot_km));
-        NodeId(self.region.nodes.len() as u16 - 1)
+        NodeId::at(self.region.nodes.len() - 1)
     }
 
     pub fn link(&mut self, medium: Medium, a: NodeId, b: NodeId, window: Option<Window>) -> &mut Link {

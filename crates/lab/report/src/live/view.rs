@@ -87,7 +87,7 @@ impl View {
 
     /// The timeline has killed or frozen it, or it has fallen silent by itself.
     pub fn is_down(&self, index: usize) -> bool {
-        self.course.now.nodes.contains(&harbor_region::NodeId(index as u16))
+        self.course.now.nodes.contains(&harbor_region::NodeId::at(index))
             || self.nodes[index].heard_s.is_some_and(|heard_s| self.at_s - heard_s > SILENCE_S)
     }
 

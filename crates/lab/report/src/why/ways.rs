@@ -95,7 +95,7 @@ impl<'a> Ways<'a> {
             if std::mem::replace(&mut is_done[place], true) {
                 continue;
             }
-            let (at_s, node) = (f64::from_bits(bits), NodeId(place as u16));
+            let (at_s, node) = (f64::from_bits(bits), NodeId::at(place));
             for hop in goals.iter().filter(|stay| stay.1 == node).filter_map(|stay| meet(stay.clone(), at_s))
             {
                 reach(&mut queue, goal, hop.wait_s.end, hop);

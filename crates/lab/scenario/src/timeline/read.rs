@@ -161,7 +161,7 @@ impl Directory {
     }
 
     fn node(&self, value: &Value) -> Result<NodeId, FileError> {
-        Ok(NodeId(value.among(&self.nodes)? as u16))
+        Ok(NodeId::at(value.among(&self.nodes)?))
     }
 
     fn nodes(&self, line: Fields) -> Result<Vec<NodeId>, FileError> {

@@ -142,7 +142,7 @@ impl<'a> World<'a> {
             } else if actor < first_host {
                 self.serve_link(LinkId((actor - first_link) as u16));
             } else if actor < first_single {
-                self.touch(NodeId((actor - first_host) as u16));
+                self.touch(NodeId::at(actor - first_host));
             } else if actor == self.single_actor(Single::Apps) {
                 self.serve_apps(chronicle)?;
                 stops_at = self.stops_at().min(until);

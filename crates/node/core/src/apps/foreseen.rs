@@ -73,7 +73,7 @@ impl Foreseen {
     }
 
     fn of(&self, first: Sender, last: Sender) -> impl Iterator<Item = (Sender, &(Foresight, Duration))> {
-        let [low, high] = [0, u16::MAX].map(|end| Mailbox { home: NodeId(end), hint: end });
+        let [low, high] = [0, u32::MAX].map(|end| Mailbox { home: NodeId(end), hint: end as u16 });
         self.by_sender.range((first, low)..=(last, high)).map(|(&(sender, _), it)| (sender, it))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{BundleId, Deferral, Kind, Lane, Lifetime, Mailbox, Route, Standing};
+use harbor_bundle::{BundleId, Deferral, Kind, Lane, Lifetime, Mailbox, Route, Standing, Trail};
 use harbor_region::NodeId;
 
 use super::Second;
@@ -21,17 +21,21 @@ pub struct Entry {
     /// How often this node has sent a further copy.
     pub tries: u8,
     pub place: Place,
+    pub trail: Trail,
+    /// Its record has the fields that only mail between counties needs.
+    pub has_long_header: bool,
 }
 
 /// An entry as the index holds it. A million of these must fit a small gateway, beside the store's own index.
 #[derive(Clone, Copy)]
 pub struct Packed {
     pub fingerprint: Fingerprint,
-    to: Mailbox,
+    /// The home's and the target's.
+    numbers: [u16; 2],
+    hint: u16,
     lifetime: Lifetime,
     expires: Second,
-    target: NodeId,
-    /// From the top: the lane, and two bits each of the role and the stage.
+    /// From the top: whether it has a [`Passport`], the lane, and two bits each of the role and the stage.
     kinds: u8,
     marks: Marks,
     deferral: Deferral,
@@ -41,33 +45,60 @@ pub struct Packed {
 
 const _: () = assert!(size_of::<Packed>() == 24);
 
-impl From<Entry> for Packed {
-    fn from(entry: Entry) -> Self {
-        let Entry { fingerprint, to, lane, lifetime, expires, role, course, marks, deferral, tries, place } =
-            entry;
-        let kinds = (lane as u8) << 4 | (role as u8) << 2 | course.stage as u8;
-        Self {
+/// The rest of an entry, which only mail between counties has.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Passport {
+    codes: [u16; 2],
+    trail: Trail,
+    has_long_header: bool,
+}
+
+impl Packed {
+    const HAS_PASSPORT: u8 = 1 << 7;
+
+    pub fn of(entry: Entry) -> (Self, Option<Passport>) {
+        let Entry { fingerprint, to, lifetime, expires, course, marks, deferral, tries, place, .. } = entry;
+        let nodes = [to.home, course.target];
+        let codes = nodes.map(|node| (node.0 >> u16::BITS) as u16);
+        let passport = Passport { codes, trail: entry.trail, has_long_header: entry.has_long_header };
+        let passport = (passport != Passport::default()).then_some(passport);
+        let kinds = passport.map_or(0, |_| Self::HAS_PASSPORT)
+            | (entry.lane as u8) << 4
+            | (entry.role as u8) << 2
+            | course.stage as u8;
+        let (numbers, hint) = (nodes.map(NodeId::number), to.hint);
+        (
+            Self { fingerprint, numbers, hint, lifetime, expires, kinds, marks, deferral, tries, place },
+            passport,
+        )
+    }
+
+    pub fn has_passport(self) -> bool {
+        self.kinds & Self::HAS_PASSPORT != 0
+    }
+
+    pub fn unpack(self, Passport { codes, trail, has_long_header }: Passport) -> Entry {
+        let Self { fingerprint, numbers, hint, lifetime, expires, kinds, marks, deferral, tries, place } =
+            self;
+        let [home, target] =
+            [0, 1].map(|it| NodeId(u32::from(codes[it]) << u16::BITS | u32::from(numbers[it])));
+        let (lane, role) = (Lane::ALL[usize::from(kinds >> 4 & 7)], Role::ALL[usize::from(kinds >> 2 & 3)]);
+        let (to, course) = (Mailbox { home, hint }, Course::to(target, Stage::from_redirects(kinds & 3)));
+        Entry {
             fingerprint,
             to,
+            lane,
             lifetime,
             expires,
-            target: course.target,
-            kinds,
+            role,
+            course,
             marks,
             deferral,
             tries,
             place,
+            trail,
+            has_long_header,
         }
-    }
-}
-
-impl From<Packed> for Entry {
-    fn from(packed: Packed) -> Self {
-        let Packed { fingerprint, to, lifetime, expires, target, kinds, marks, deferral, tries, place } =
-            packed;
-        let (lane, role) = (Lane::ALL[usize::from(kinds >> 4)], Role::ALL[usize::from(kinds >> 2 & 3)]);
-        let course = Course::to(target, Stage::from_redirects(kinds & 3));
-        Self { fingerprint, to, lane, lifetime, expires, role, course, marks, deferral, tries, place }
     }
 }
 

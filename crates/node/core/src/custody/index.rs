@@ -7,7 +7,7 @@ use harbor_store::Key;
 use rustc_hash::FxSeededState;
 
 use super::chains::Chains;
-use super::entry::Packed;
+use super::entry::{Packed, Passport};
 use super::pages::Pages;
 use super::{Entry, Fingerprint, Place, Role};
 
@@ -59,8 +59,46 @@ impl Census {
     }
 }
 
+/// By key.
+pub struct Entries {
+    packed: Pages<Packed>,
+    passports: Pages<Passport>,
+}
+
+impl Entries {
+    pub fn new() -> Self {
+        Self { packed: Pages::new(), passports: Pages::new() }
+    }
+
+    /// It replaces any that the key has.
+    pub fn insert(&mut self, key: Key, entry: Entry) {
+        let (packed, passport) = Packed::of(entry);
+        self.packed.insert(key, packed);
+        match passport {
+            Some(passport) => self.passports.insert(key, passport),
+            None => _ = self.passports.remove(key),
+        }
+    }
+
+    fn get(&self, key: Key) -> Option<Entry> {
+        let packed = self.packed.get(key)?;
+        Some(packed.unpack(if packed.has_passport() {
+            self.passports.get(key)?
+        } else {
+            Passport::default()
+        }))
+    }
+
+    fn remove(&mut self, key: Key) -> Option<Entry> {
+        let entry = self.get(key);
+        self.packed.remove(key);
+        self.passports.remove(key);
+        entry
+    }
+}
+
 pub struct Index {
-    entries: Pages<Packed>,
+    entries: Entries,
     by_fingerprint: Chains,
     len: usize,
     /// Secret, so that a sender can't crowd one corner of the table.
@@ -72,9 +110,9 @@ pub struct Index {
 const CHAIN_LENGTH: usize = 4;
 
 impl Index {
-    pub fn new(entries: Pages<Packed>, seed: usize) -> Self {
-        let (mut census, len) = (Census::default(), entries.iter().count());
-        entries.iter().for_each(|(_, entry)| census.count(&entry.into(), 1));
+    pub fn new(entries: Entries, seed: usize) -> Self {
+        let (mut census, len) = (Census::default(), entries.packed.iter().count());
+        entries.packed.iter().filter_map(|(key, _)| entries.get(key)).for_each(|it| census.count(&it, 1));
         let hasher = FxSeededState::with_seed(seed);
         let mut index = Self { entries, by_fingerprint: Chains::new(), len, hasher, census };
         index.rechain();
@@ -87,11 +125,13 @@ impl Index {
 
     /// One past the highest key.
     pub fn end(&self) -> usize {
-        self.entries.end()
+        self.entries.packed.end()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.entries.memory_bytes() + self.by_fingerprint.memory_bytes()
+        self.entries.packed.memory_bytes()
+            + self.entries.passports.memory_bytes()
+            + self.by_fingerprint.memory_bytes()
     }
 
     pub fn census(&self) -> &Census {
@@ -99,7 +139,7 @@ impl Index {
     }
 
     pub fn get(&self, key: Key) -> Option<Entry> {
-        self.entries.get(key).map(Entry::from)
+        self.entries.get(key)
     }
 
     pub fn with_fingerprint(&self, fingerprint: Fingerprint) -> impl Iterator<Item = (Key, Entry)> {
@@ -111,7 +151,7 @@ impl Index {
 
     /// The key must be free.
     pub fn insert(&mut self, key: Key, entry: Entry) {
-        self.entries.insert(key, entry.into());
+        self.entries.insert(key, entry);
         self.census.count(&entry, 1);
         self.len += 1;
         self.by_fingerprint.insert(self.hasher.hash_one(entry.fingerprint), key);
@@ -122,23 +162,23 @@ impl Index {
 
     /// Fits the number of buckets to the number of entries.
     fn rechain(&mut self) {
-        let keys = self.entries.iter().map(|(key, entry)| (self.hasher.hash_one(entry.fingerprint), key));
+        let keys =
+            self.entries.packed.iter().map(|(key, entry)| (self.hasher.hash_one(entry.fingerprint), key));
         self.by_fingerprint.rebuild(self.len.div_ceil(CHAIN_LENGTH), keys);
     }
 
     /// `change` must leave the fingerprint alone.
     pub fn update(&mut self, key: Key, change: impl FnOnce(&mut Entry)) {
-        if let Some(packed) = self.entries.get_mut(key) {
-            let mut entry = Entry::from(*packed);
+        if let Some(mut entry) = self.entries.get(key) {
             self.census.count(&entry, -1);
             change(&mut entry);
             self.census.count(&entry, 1);
-            *packed = entry.into();
+            self.entries.insert(key, entry);
         }
     }
 
     pub fn remove(&mut self, key: Key) {
-        let Some(entry) = self.entries.remove(key).map(Entry::from) else { return };
+        let Some(entry) = self.entries.remove(key) else { return };
         self.census.count(&entry, -1);
         self.len -= 1;
         self.by_fingerprint.remove(self.hasher.hash_one(entry.fingerprint), key);

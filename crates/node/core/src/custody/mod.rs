@@ -24,7 +24,7 @@ mod watched;
 
 use std::collections::{VecDeque, hash_map};
 
-use harbor_bundle::{Bundle, BundleId, Instant, Lane};
+use harbor_bundle::{Bundle, BundleId, Instant, Lane, Trail};
 use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
@@ -83,7 +83,7 @@ impl<D: Disk> Custody<D> {
         now: Instant,
         mut other: impl FnMut(Key, &[u8]),
     ) -> Result<Self, Error> {
-        let mut entries = Pages::new();
+        let mut entries = index::Entries::new();
         let mut held_bytes = FxHashMap::default();
         let mut destinations = Destinations::default();
         let mut watched = Watched::default();
@@ -101,7 +101,7 @@ impl<D: Disk> Custody<D> {
             }
             destinations.add(&record.entry(), bytes.len());
             watched.note(key, record.bundle.envelope.kind, sealed);
-            entries.insert(key, record.entry().into());
+            entries.insert(key, record.entry());
         })?;
         let (clock, timekeeper) = readings.resume(now, &mut store);
         let mut index = Index::new(entries, config.seed as usize);
@@ -176,13 +176,15 @@ impl<D: Disk> Custody<D> {
         }
         self.store.replace(key, &bytes)?;
         self.count_again(key);
-        // A record of version 1 becomes shorter.
+        // Its header may be of another length.
         if let Some(held) = record.sender.and_then(|sender| self.held_bytes.get_mut(&sender)) {
-            *held -= (old_len - bytes.len()) as u64;
+            *held = *held + bytes.len() as u64 - old_len as u64;
         }
         self.destinations.subtract(&entry, old_len);
         self.destinations.add(&entry, bytes.len());
-        self.index.update(key, |entry| entry.marks = entry.marks.in_latest_version());
+        self.index.update(key, |entry| {
+            (entry.marks, entry.has_long_header) = (entry.marks.in_latest_version(), record.has_long_header())
+        });
         if self.is_origin_of(entry.fingerprint) {
             self.set_exposed(key, true);
         }
@@ -307,7 +309,7 @@ impl<D: Disk> Custody<D> {
         let (bundle, uptime) = (&mut record.bundle, self.clock.uptime(now));
         bundle.age += uptime.saturating_sub(std::mem::replace(&mut record.written, uptime));
         bundle.route = entry.course.onto(bundle.route.clone());
-        bundle.route.standing = entry.standing();
+        (bundle.route.standing, bundle.route.trail) = (entry.standing(), entry.trail);
         (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
     }
 
@@ -337,7 +339,8 @@ impl<D: Disk> Custody<D> {
     /// Keeps a bundle only for repair. The store's flag saves a restart from sending another copy at once.
     pub fn keep(&mut self, key: Key, since: Second) {
         self.index.update(key, |entry| {
-            (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false))
+            (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false));
+            entry.trail = Trail::NONE;
         });
         self.store.flag(key);
         self.set_exposed(key, false);

@@ -88,7 +88,7 @@ impl<D: Disk> Custody<D> {
             self.can_store(claim).then(|| self.rewrite(key, &held).ok())??;
         }
         self.index.update(key, |entry| {
-            entry.marks = entry.marks.after(route).with_standing(standing);
+            (entry.marks, entry.trail) = (entry.marks.after(route).with_standing(standing), route.trail);
             if !is_repair {
                 (entry.tries, entry.lane) = (0, held.bundle.lane());
             }

@@ -46,12 +46,6 @@ impl<T: Copy> Pages<T> {
         (page.used >> slot & 1 == 1).then(|| page.slots[slot])
     }
 
-    pub fn get_mut(&mut self, key: Key) -> Option<&mut T> {
-        let (number, slot) = split(key);
-        let page = self.pages.get_mut(number)?.as_mut()?;
-        (page.used >> slot & 1 == 1).then(|| &mut page.slots[slot])
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (Key, T)> {
         (0..self.end() as u32).filter_map(|key| Some((Key(key), self.get(Key(key))?)))
     }

@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Route, Standing};
+use harbor_bundle::{
+    Bundle, Deferral, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Route, Standing, Trail,
+};
 use harbor_region::NodeId;
 
 use super::{Course, Entry, Fingerprint, Marks, Place, Role, Second};
@@ -26,10 +28,14 @@ pub const COPY_V1: u8 = 11;
 pub const CALL_V1: u8 = 14;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
+/// A bundle that names a node abroad or has come from there. Its header is that of version 2, and then the long part.
+const LONG_BUNDLE_V1: u8 = 17;
 
 const HEADER_BYTES: usize = 29;
 /// Version 1 had an exit after the target, and a count of heirs in the deferral's place. Routes need neither now.
 const EXIT_BYTES: usize = 2;
+/// The codes of the home's county and the target's, and the borders that it has crossed.
+const LONG_PART_BYTES: usize = 5;
 const SENDER_BYTES: usize = 8;
 
 /// Milliseconds of uptime. Six bytes last 8,000 years.
@@ -73,8 +79,20 @@ pub const fn header_bytes(has_sender: bool) -> usize {
     HEADER_BYTES + if has_sender { SENDER_BYTES } else { 0 }
 }
 
+/// Of the record that would be written for it now.
+pub fn fresh_header_bytes(entry: &Entry) -> usize {
+    header_bytes(entry.is_own())
+        + if is_long(entry.to, entry.course.target, entry.trail) { LONG_PART_BYTES } else { 0 }
+}
+
+fn is_long(to: Mailbox, target: NodeId, trail: Trail) -> bool {
+    to.home.is_abroad() || target.is_abroad() || trail.is_imported()
+}
+
 pub fn header_bytes_of(entry: &Entry) -> usize {
-    header_bytes(entry.is_own()) + if entry.marks.is_first_version() { EXIT_BYTES } else { 0 }
+    header_bytes(entry.is_own())
+        + if entry.marks.is_first_version() { EXIT_BYTES } else { 0 }
+        + if entry.has_long_header { LONG_PART_BYTES } else { 0 }
 }
 
 /// The record of the store's clock.
@@ -90,11 +108,16 @@ pub fn decode_reading(bytes: &[u8]) -> Option<Duration> {
 }
 
 impl Record {
+    pub fn has_long_header(&self) -> bool {
+        let Bundle { envelope, route, .. } = &self.bundle;
+        is_long(envelope.to, route.target, route.trail)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let Bundle { envelope, route, age } = &self.bundle;
         let flag = |flag: u8, set: bool| if set { flag } else { 0 };
         let mut out = Vec::with_capacity(header_bytes(true) + envelope.sealed.len());
-        out.put_u8(BUNDLE_V2);
+        out.put_u8(if self.has_long_header() { LONG_BUNDLE_V1 } else { BUNDLE_V2 });
         out.put_u8(
             flag(HAS_SENDER, self.sender.is_some())
                 | flag(OVERLAND, route.overland)
@@ -105,11 +128,17 @@ impl Record {
         // Rounded up, so that nothing expires early.
         out.put_uint(self.written.as_micros().div_ceil(1000) as u64, UPTIME_BYTES);
         out.put_u32(age.as_millis().try_into().unwrap_or(u32::MAX));
-        out.put_u16(envelope.to.home.0);
+        out.put_u16(envelope.to.home.number());
         out.put_u16(envelope.to.hint);
-        out.put_u16(route.target.0);
+        out.put_u16(route.target.number());
         out.put_slice(&[envelope.kind as u8, envelope.lifetime.0, route.standing as u8]);
         out.put_slice(&[route.deferral.0, route.redirects, 0, 0]);
+        if self.has_long_header() {
+            for node in [envelope.to.home, route.target] {
+                out.put_u16((node.0 >> u16::BITS) as u16);
+            }
+            out.put_u8(route.trail.crossings);
+        }
         out.extend(self.sender.iter().flat_map(|sender| sender.0));
         out.put_slice(&envelope.sealed);
         out
@@ -123,7 +152,7 @@ impl Record {
 
     /// The record with its sealed bytes left out, and those bytes.
     pub fn decode_header(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let &[version @ (BUNDLE_V1 | BUNDLE_V2), flags, ..] = bytes else { return None };
+        let &[version @ (BUNDLE_V1 | BUNDLE_V2 | LONG_BUNDLE_V1), flags, ..] = bytes else { return None };
         let is_first_version = version == BUNDLE_V1;
         let exit_bytes = if is_first_version { EXIT_BYTES } else { 0 };
         let (header, rest) = bytes.split_at_checked(HEADER_BYTES + exit_bytes)?;
@@ -131,10 +160,17 @@ impl Record {
         let fingerprint = Fingerprint(fields.get_u32());
         let written = Duration::from_millis(fields.get_uint(UPTIME_BYTES));
         let age = Duration::from_millis(fields.get_u32().into());
-        let to = Mailbox { home: NodeId(fields.get_u16()), hint: fields.get_u16() };
-        let target = NodeId(fields.get_u16());
+        let mut to = Mailbox { home: NodeId::numbered(fields.get_u16()), hint: fields.get_u16() };
+        let mut target = NodeId::numbered(fields.get_u16());
         // The last two bytes are spare.
         let [kind, lifetime, standing, deferral, redirects, _, _] = fields[exit_bytes..].try_into().ok()?;
+        let (long_part, rest) =
+            if version == LONG_BUNDLE_V1 { rest.split_first_chunk()? } else { (&[0; LONG_PART_BYTES], rest) };
+        let mut long_part = long_part.as_slice();
+        for node in [&mut to.home, &mut target] {
+            node.0 |= u32::from(long_part.get_u16()) << u16::BITS;
+        }
+        let trail = Trail { crossings: long_part.get_u8(), ..Trail::NONE };
         let (sender, sealed) = match flags & HAS_SENDER {
             0 => (None, rest),
             _ => rest.split_first_chunk().map(|(sender, sealed)| (Some(Sender(*sender)), sealed))?,
@@ -146,7 +182,7 @@ impl Record {
             (Deferral(if is_first_version { 0 } else { deferral }), flags & OVERLAND != 0);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
-            route: Route { redirects, standing, deferral, overland, ..Route::to(target) },
+            route: Route { redirects, standing, deferral, overland, trail, ..Route::to(target) },
             age,
         };
         Some((
@@ -183,6 +219,8 @@ impl Record {
             deferral: route.deferral,
             tries: 0,
             place: Place::Queued,
+            trail: route.trail,
+            has_long_header: self.has_long_header(),
         }
     }
 }
@@ -202,7 +240,8 @@ mod tests {
             // Small bytes are often valid tags, kinds and standings.
             let mut bytes: Vec<_> =
                 (0..rng.random_range(0..60)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
-            bytes.iter_mut().take(rng.random_range(0..2)).for_each(|tag| *tag = BUNDLE_V2);
+            let form = if bytes.len() % 2 == 0 { BUNDLE_V2 } else { LONG_BUNDLE_V1 };
+            bytes.iter_mut().take(rng.random_range(0..2)).for_each(|tag| *tag = form);
             let Some(record) = Record::decode(&bytes.into()) else { continue };
             let record = Record { is_first_version: false, ..record };
             let encoded = record.encode();

@@ -61,7 +61,7 @@ impl Original {
     pub fn bytes<D: Disk>(self, custody: &Custody<D>, apps: &Apps) -> Option<u32> {
         match self {
             Self::Message(tag) => custody.exposed(tag).map(|entry| {
-                record::header_bytes(entry.is_own()) as u32 + custody.sealed_bytes(tag.key(), &entry)
+                record::fresh_header_bytes(&entry) as u32 + custody.sealed_bytes(tag.key(), &entry)
             }),
             Self::Roster(id) => apps.deposits.record(id).map(|record| record.len() as u32),
             Self::Call(edition) => apps.desks.record(edition).map(|(_, bytes)| bytes),

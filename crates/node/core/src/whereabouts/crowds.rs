@@ -23,7 +23,7 @@ pub struct Crowds(BTreeMap<(NodeId, NodeId), Instant>);
 
 impl Crowds {
     pub fn of(&self, now: Instant, home: NodeId) -> impl Iterator<Item = NodeId> {
-        let all = self.0.range((home, NodeId(0))..=(home, NodeId(u16::MAX)));
+        let all = self.0.range((home, NodeId(0))..=(home, NodeId(u32::MAX)));
         all.filter(move |&(_, &until)| now < until).map(|(&(_, shelter), _)| shelter)
     }
 }

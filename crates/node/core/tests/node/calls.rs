@@ -19,7 +19,7 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
     let desk = |(who, home): (usize, u16)| Desk {
         name: who.to_string(),
         key: first.apps[who].key().0,
-        home: NodeId(home),
+        home: NodeId::numbered(home),
     };
     region.desks = [(near, 0), (far, 1)].map(desk).into();
 

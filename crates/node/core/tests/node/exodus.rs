@@ -126,7 +126,7 @@ fn narrowed(tables: &str) -> Rig {
     let links =
         Vec::from_iter((1..=SHELTER).map(|node| (if node > FAR_HUB { FAR_HUB } else { HOME }, node, FIBER)));
     let mut rig = Rig::new(region_with(&[64; SHELTER + 1], &links, tables));
-    assert!(rig.plan.heirs(NodeId(HOME as u16)).iter().all(|heir| heir.index() < FAR_HUB));
+    assert!(rig.plan.heirs(NodeId::at(HOME)).iter().all(|heir| heir.index() < FAR_HUB));
     // They come during a cut, and are all of the quarter that gossip gives up, so only one node checks their notes.
     let keys = (1 << 21..).map(key_number).filter(|key| key.verifying_key().as_bytes()[0] >= 192);
     rig.cut(0);

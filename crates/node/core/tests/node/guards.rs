@@ -203,7 +203,7 @@ fn arbitrary_packets_stop_no_honest_message() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut rig = Rig::line(&[4; 2]);
     let (ann, bob, eve) = (rig.resident(0), rig.resident(1), rig.resident(0));
-    let nowhere = NodeId(u16::MAX);
+    let nowhere = NodeId::numbered(u16::MAX);
     let note = Whereabouts::sign(&rig.apps[eve].signing, nowhere, NodeId(0), u64::MAX);
     rig.apps[eve].home = nowhere;
     attach_with(&mut rig, eve, 0, |attach| (attach.note, attach.previous) = (Some(note), Some(NodeId(999))));

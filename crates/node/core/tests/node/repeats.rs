@@ -12,7 +12,7 @@ fn copies_sent_on(is_first_desk_staffed: bool) -> u64 {
     let mut first = Rig::line(&[64; 3]);
     let mut region = region(&[64; 3], &[(0, 1, WIFI), (1, 2, WIFI)]);
     for who in settle(&mut first) {
-        let home = NodeId(region.desks.len() as u16);
+        let home = NodeId::at(region.desks.len());
         region.desks.push(Desk { name: who.to_string(), key: first.apps[who].key().0, home });
     }
 

@@ -134,7 +134,7 @@ impl Rig {
         let config = Config {
             plan: self.plan.clone(),
             atlas: Arc::new(Atlas::new(&self.plan)),
-            id: NodeId(node as u16),
+            id: NodeId::at(node),
             keys: self.keys[node].clone(),
             seed: std::array::from_fn(|place| [node as u8, self.boots[node]][place % 2]),
             foreign_links: Vec::new(),
@@ -300,7 +300,7 @@ impl Rig {
         let (manner, heard) = (Manner::Honest, Vec::new());
         self.apps.push(App {
             signing,
-            home: NodeId(home as u16),
+            home: NodeId::at(home),
             node: None,
             note: None,
             manner,

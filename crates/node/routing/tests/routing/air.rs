@@ -151,7 +151,7 @@ fn one_word_that_the_fiber_is_back_outweighs_old_news_of_each_cut() {
     net.run(120.0);
     assert_eq!(net.walk(0, 5, Text), [0, 4, 6, 5]);
     net.deaf.push(0);
-    net.set_where(true, |link| link.a.0 > 1);
+    net.set_where(true, |link| link.a.number() > 1);
     net.run(20.0);
     net.deaf.clear();
     net.set(0, true);

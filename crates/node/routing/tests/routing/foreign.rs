@@ -19,7 +19,7 @@ fn with_foreign(count: usize, links: Vec<Link>) -> Net {
 
 fn relay(net: &mut Net, id: usize) {
     let Link { a, b, .. } = net.graph.plan().region.links[id];
-    for ends in [[a.0, b.0], [b.0, a.0]] {
+    for ends in [[a.number(), b.number()], [b.number(), a.number()]] {
         net.report(IP, id, ends, ContactState::Foreign);
     }
 }
@@ -73,7 +73,8 @@ fn an_end_that_restarts_unnoticed_learns_all_again_and_outbids_what_it_said() {
     for (node, way) in [(0, &LONG[..]), (1, &SHORT)] {
         net.set(2, false);
         net.run(60.0);
-        net.routers[usize::from(node)] = Router::new(net.now, net.graph.clone(), NodeId(node), [9; 32]);
+        net.routers[usize::from(node)] =
+            Router::new(net.now, net.graph.clone(), NodeId::numbered(node), [9; 32]);
         net.report(IP, 0, [node, 1 - node], ContactState::Foreign);
         if node == 0 {
             net.report(IP, 1, [0, 2], ContactState::Foreign);

@@ -69,7 +69,7 @@ fn converges_after_random_cuts_and_restarts() {
                     // A one-way cut, which only one end notices.
                     2 if net.up[id] => {
                         let link = &net.graph.plan().region.links[id];
-                        net.report(IP, id, [link.a.0, link.b.0], ContactState::Down);
+                        net.report(IP, id, [link.a.number(), link.b.number()], ContactState::Down);
                         net.run(0.05);
                         net.set(id, true);
                     }
@@ -97,7 +97,8 @@ fn takes_the_lowest_delay_but_emergencies_avoid_all_fiber_while_any_is_suspect()
 fn a_session_that_is_suspect_when_the_plan_changes_still_carries_news() {
     let mut net = Net::new(vec![link(0, 1, Fiber), link(1, 2, Fiber)]);
     for node in [1, 2] {
-        net.routers[usize::from(node)] = Router::new(net.now, net.graph.clone(), NodeId(node), [0; 32]);
+        net.routers[usize::from(node)] =
+            Router::new(net.now, net.graph.clone(), NodeId::numbered(node), [0; 32]);
     }
     net.report(IP, 0, [1, 0], ContactState::Up);
     net.report(IP, 1, [1, 2], ContactState::Up);

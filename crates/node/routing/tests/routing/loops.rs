@@ -40,7 +40,7 @@ fn divide(net: &mut Net, members: &[Vec<u16>], finding: ContactState, rng: &mut 
 
 /// Passes a bundle on until it stops, and gives where, and whether it was at any node twice.
 fn pass(net: &mut Net, from: u16, journey: Journey) -> (NodeId, bool) {
-    let (mut way, mut budget) = (vec![NodeId(from)], Budget::FULL);
+    let (mut way, mut budget) = (vec![NodeId::numbered(from)], Budget::FULL);
     while let Some((step, left)) =
         net.routers[way[way.len() - 1].index()].route_within(net.now, journey, budget)
     {
@@ -52,7 +52,7 @@ fn pass(net: &mut Net, from: u16, journey: Journey) -> (NodeId, bool) {
 }
 
 fn journeys() -> impl Iterator<Item = (u16, Journey)> {
-    let journey = |target, lane| Journey { target: NodeId(target), lane, sealed_bytes: 100 };
+    let journey = |target, lane| Journey { target: NodeId::numbered(target), lane, sealed_bytes: 100 };
     let pairs = (0..NODES).flat_map(|from| (0..NODES).map(move |target| (from, target)));
     pairs.flat_map(move |(from, target)| {
         [Lane::Emergency, Lane::Text].map(|lane| (from, journey(target, lane)))
@@ -84,7 +84,7 @@ fn where_nodes_disagree_on_faults_every_bundle_comes_to_rest() {
         divide(&mut net, &members, ContactState::Down, rng);
         for (id, link) in net.graph.clone().plan().region.links.iter().enumerate() {
             let finding = [ContactState::Up, ContactState::Suspect, ContactState::Down].choose(rng);
-            net.report(IP, id, [link.a.0, link.b.0], *finding.expect("one of three"));
+            net.report(IP, id, [link.a.number(), link.b.number()], *finding.expect("one of three"));
         }
         stops +=
             journeys().filter(|&(from, journey)| pass(&mut net, from, journey).0 != journey.target).count();

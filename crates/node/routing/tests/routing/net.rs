@@ -15,7 +15,7 @@ pub const IP: CarrierId = CarrierId(0);
 pub const AIR: CarrierId = CarrierId(1);
 
 pub fn link(a: u16, b: u16, medium: Medium) -> Link {
-    let (name, a, b) = (format!("{a}~{b}"), NodeId(a), NodeId(b));
+    let (name, a, b) = (format!("{a}~{b}"), NodeId::numbered(a), NodeId::numbered(b));
     Link { name, a, b, medium, rate_bps: 10_000_000, delay: DELAY, loss: 0.0, window: None }
 }
 
@@ -30,7 +30,7 @@ pub fn channel(members: &[u16]) -> Segment {
     let duty = Duty { allowance: Duration::from_secs(360), window: Duration::from_secs(3600) };
     Segment {
         name: format!("{members:?}"),
-        members: members.iter().copied().map(NodeId).collect(),
+        members: members.iter().copied().map(NodeId::numbered).collect(),
         hearers: None,
         delay: Duration::from_millis(300),
         bytes_per_s: 300.0,
@@ -98,7 +98,7 @@ impl Net {
 
     /// What one node's carrier finds of its contact with another.
     pub fn report(&mut self, carrier: CarrierId, segment: usize, [from, to]: [u16; 2], state: ContactState) {
-        let hop = self.hop(carrier, segment, NodeId(from), NodeId(to));
+        let hop = self.hop(carrier, segment, NodeId::numbered(from), NodeId::numbered(to));
         self.routers[usize::from(from)].handle_contact(self.now, hop, state);
     }
 
@@ -106,7 +106,7 @@ impl Net {
         let (Link { a, b, .. }, graph) = (self.graph.plan().region.links[id].clone(), self.graph.clone());
         self.up[id] = up;
         self.flying.retain(|(_, _, hop, ..)| up || graph.owner(hop.from) != (IP, SegmentId(id as u16)));
-        for ends in [[a.0, b.0], [b.0, a.0]] {
+        for ends in [[a.number(), b.number()], [b.number(), a.number()]] {
             self.report(IP, id, ends, if up { ContactState::Up } else { ContactState::Down });
         }
     }
@@ -126,7 +126,7 @@ impl Net {
     }
 
     pub fn step(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) -> Option<Step> {
-        self.routers[at].route(self.now, Journey { target: NodeId(target), lane, sealed_bytes })
+        self.routers[at].route(self.now, Journey { target: NodeId::numbered(target), lane, sealed_bytes })
     }
 
     /// The nodes that a bundle would pass, each going by its own view, until one has no open hop for it.
@@ -136,13 +136,13 @@ impl Net {
             && let Some(step) =
                 self.step(way[way.len() - 1].into(), target, lane, 100).filter(|step| !step.is_blocked)
         {
-            way.push(self.graph.contact(step.hop).peer.0);
+            way.push(self.graph.contact(step.hop).peer.number());
         }
         way
     }
 
     pub fn queue(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) {
-        let journey = Journey { target: NodeId(target), lane, sealed_bytes };
+        let journey = Journey { target: NodeId::numbered(target), lane, sealed_bytes };
         let (step, budget) = self.routers[at].route_within(self.now, journey, Budget::FULL).expect("a route");
         let (due, ticket, metered_hops) = (Due::at(self.now), Ticket(0), step.metered_hops);
         self.routers[at].enqueue(self.now, step.hop, Waiting { due, ticket, journey, metered_hops, budget });
@@ -165,7 +165,7 @@ impl Net {
             while let Some((_, _, hop, to, bytes)) = self.flying.pop_front_if(|flight| flight.0 <= self.now) {
                 assert_eq!(self.routers[to.index()].handle_news(self.now, hop, &bytes), Ok(()));
             }
-            (0..self.routers.len()).for_each(|me| self.drive(NodeId(me as u16)));
+            (0..self.routers.len()).for_each(|me| self.drive(NodeId::at(me)));
         }
     }
 
@@ -185,7 +185,7 @@ impl Net {
                 }
                 for to in self.graph.neighbours(from) {
                     let peer = self.graph.contact(Hop { from, to }).peer;
-                    if carrier == IP || !self.deaf.contains(&peer.0) {
+                    if carrier == IP || !self.deaf.contains(&peer.number()) {
                         let hop = Hop { from: to, to: from };
                         self.flying.push_back((self.now + DELAY, carrier, hop, peer, bytes.clone()));
                     }
@@ -205,8 +205,8 @@ impl Net {
         for me in 0..self.routers.len() {
             assert!(self.routers[me].reach().iter().copied().eq(part.iter().map(|&other| other == part[me])));
             for target in plan.region.node_ids().filter(|target| part[target.index()] == part[me]) {
-                assert_eq!(self.walk(me as u16, target.0, Lane::Text).last(), Some(&target.0));
-                let step = self.step(me, target.0, Lane::Text, 100);
+                assert_eq!(self.walk(me as u16, target.number(), Lane::Text).last(), Some(&target.number()));
+                let step = self.step(me, target.number(), Lane::Text, 100);
                 assert!(step.is_none_or(|step| self.up[usize::from(self.graph.contact(step.hop).segment.0)]));
             }
         }

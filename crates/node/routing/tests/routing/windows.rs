@@ -89,7 +89,7 @@ fn a_full_window_overflows_to_another_port_and_not_back() {
     for _ in 0..80 {
         net.run(1.0);
         for (at, peer) in [(0, 1), (1, 0)] {
-            let wifi = Contact { segment: SegmentId(0), peer: NodeId(peer) };
+            let wifi = Contact { segment: SegmentId(0), peer: NodeId::numbered(peer) };
             while net.routers[at].dequeue(IP, wifi, Bulk, u32::MAX).is_some() {
                 net.queue(peer.into(), 2, Bulk, 1_000_000);
                 crossings += 1;

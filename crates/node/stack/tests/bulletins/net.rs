@@ -88,7 +88,7 @@ impl Net {
     }
 
     pub fn start(&mut self, node: usize) {
-        let (site, id) = (&mut self.sites[node], NodeId(node as u16));
+        let (site, id) = (&mut self.sites[node], NodeId::at(node));
         (site.plan, self.boots) = (Arc::new(open(&site.signed)), self.boots + 1);
         let (plan, atlas, keys) = (site.plan.clone(), Arc::new(Atlas::new(&site.plan)), site.keys.clone());
         let config = Config { plan, atlas, id, keys, seed: [self.boots; 32], foreign_links: Vec::new() };
@@ -126,7 +126,7 @@ impl Net {
     /// The app at one node submits an emergency for some resident of another.
     pub fn send_mail(&mut self, from: usize, to: u16) {
         let (to, lifetime) =
-            (Mailbox { home: NodeId(to), hint: 0 }, Lifetime::at_least(Duration::from_secs(3600)));
+            (Mailbox { home: NodeId::numbered(to), hint: 0 }, Lifetime::at_least(Duration::from_secs(3600)));
         let envelope = Envelope { to, kind: Kind::Emergency, lifetime, sealed: vec![0; 40].into() };
         let submit =
             Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
@@ -202,7 +202,7 @@ impl Net {
             }
             Output::App(_, packet) => match packet.body {
                 ToApp::Challenge(challenge) => {
-                    let (key, home) = (app_key(node), NodeId(node as u16));
+                    let (key, home) = (app_key(node), NodeId::at(node));
                     let proof = challenge.prove(&key, home);
                     let attach = Attach {
                         key: ResidentKey::of(&key),

@@ -24,7 +24,7 @@ fn mail_from_a_new_node_comes_in_with_the_plan_that_adds_it() {
     (0..2).for_each(|home| new.offer(Lane::Emergency, &[Ticket(home + 1)]));
     new.handle(Input::Next(Lane::Bulk));
     new.answer(|Ticket(home)| {
-        let to = Mailbox { home: NodeId(home as u16), hint: 0 };
+        let to = Mailbox { home: NodeId(home as u32), hint: 0 };
         let envelope =
             Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed: vec![0; 40].into() };
         Ok(Some(Bundle { envelope, route: Route::to(to.home), age: Duration::ZERO }))

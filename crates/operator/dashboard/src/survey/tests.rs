@@ -24,14 +24,14 @@ link = [
 ]
 channel = [{ name = "bay", members = ["hall", "barn"], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 }]
 "#;
-const BARN: u16 = 4;
+const BARN: u32 = 4;
 
 fn plan() -> Plan {
     Plan::with_seeded_keys(Region::parse(REGION).expect("a sound region"), 1).0
 }
 
 /// Each node's report has an age in minutes, and its bits for links that are down.
-fn answer(plan: &Plan, from: u16, reports: [(u64, u64); 5]) -> Answer {
+fn answer(plan: &Plan, from: u32, reports: [(u64, u64); 5]) -> Answer {
     let heard = (0..).zip(reports).map(|(node, (minutes, links_down))| Heard {
         node: NodeId(node),
         age: Duration::from_secs(60 * minutes),
@@ -74,7 +74,7 @@ fn a_silent_radio_node_is_not_called_up() {
     let plan = plan();
     for (minutes, state) in [(1, "up"), (4, "was up"), (11, "late"), (16, "overdue")] {
         let answers = [answer(&plan, 0, [(0, 0), (0, 0), (0, 0), (0, 0), (minutes, 0)])];
-        assert_eq!(states(&Survey::of(&plan, &[], &answers))[usize::from(BARN)], state);
+        assert_eq!(states(&Survey::of(&plan, &[], &answers))[BARN as usize], state);
     }
 }
 
@@ -109,7 +109,7 @@ fn a_node_whose_first_report_has_yet_to_come_is_not_called_cut_off() {
     let [mut hall, farm] = [0, 2].map(|from| answer(&plan, from, [(0, 0); 5]));
     hall.heard.retain(|heard| heard.node != NodeId(BARN));
     let survey = Survey::of(&plan, &[], &[hall, farm]);
-    assert_eq!(states(&survey)[usize::from(BARN)], "not heard");
+    assert_eq!(states(&survey)[BARN as usize], "not heard");
     assert!(survey.to_string().contains("it is running, as farm knows"));
 }
 

@@ -26,7 +26,7 @@ pub struct Tie {
 pub fn ties(sheet: &Sheet, sites: &[Site], notes: &mut Vec<String>) -> Result<Vec<Tie>, FileError> {
     let (names, mut ties) = (Names::of("site", sites.iter().map(|site| &*site.name)), Vec::new());
     let mut tie = |origin: Origin, ends: [usize; 2], medium, rate_bps| {
-        ties.push(Tie { ends: ends.map(|end| NodeId(end as u16)), medium, rate_bps });
+        ties.push(Tie { ends: ends.map(NodeId::at), medium, rate_bps });
         if ends[0] == ends[1] { Err(origin.error("a site can't have a link to itself")) } else { Ok(()) }
     };
     let heading = |column| quoted(sheet.header.heading(column));

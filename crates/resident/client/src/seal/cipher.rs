@@ -55,7 +55,7 @@ pub struct Binding<'a> {
 impl Binding<'_> {
     fn fixed_part(&self) -> [u8; 18] {
         let mut bytes = [0; 18];
-        bytes[..2].copy_from_slice(&self.to.home.0.to_be_bytes());
+        bytes[..2].copy_from_slice(&self.to.home.number().to_be_bytes());
         bytes[2..4].copy_from_slice(&self.to.hint.to_be_bytes());
         bytes[4..6].copy_from_slice(&[self.kind as u8 | u8::from(self.is_dated) << 7, self.lifetime.0]);
         bytes[6..14].copy_from_slice(&self.series.to_be_bytes());

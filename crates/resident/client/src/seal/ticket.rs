@@ -62,7 +62,7 @@ impl Role {
     /// Every dispatcher gives the same app the same ticket. Only if this is true may it be granted.
     pub fn ticket_for(&self, caller: &Secret, Mailbox { home, hint }: Mailbox) -> (Ticket, bool) {
         let check = u32::from_be_bytes(self.secret.tag(b"check", &caller.0)) >> HOME_BITS;
-        let word = u32::from(home.0) << CHECK_BITS | check;
+        let word = home.0 << CHECK_BITS | check;
         let plain = [&hint.to_be_bytes()[..], &word.to_be_bytes()].concat();
         let ticket = self.cipher.encrypt(&[], &BinaryNumeralString::from_bytes_le(&plain));
         (Ticket(six_bytes(ticket.ok())), home.0 >> HOME_BITS == 0)
@@ -85,19 +85,21 @@ impl Role {
         let plain = self.cipher.decrypt(&[], &BinaryNumeralString::from_bytes_le(&ticket.0));
         let [high, low, word @ ..] = six_bytes(plain.ok());
         Mailbox {
-            home: NodeId((u32::from_be_bytes(word) >> CHECK_BITS) as u16),
+            home: NodeId::numbered((u32::from_be_bytes(word) >> CHECK_BITS) as u16),
             hint: u16::from_be_bytes([high, low]),
         }
     }
 
     /// What gateways know a mailbox's calls by.
     pub fn sign_of(&self, Mailbox { home, hint }: Mailbox) -> [u8; harbor_calls::SIGN_BYTES] {
-        self.secret.tag(b"sign", [home.0, hint].map(u16::to_be_bytes).as_flattened())
+        self.secret.tag(b"sign", [home.number(), hint].map(u16::to_be_bytes).as_flattened())
     }
 
     /// Where a dispatcher keeps what they know of a mailbox's callers.
     pub fn row_of(&self, Mailbox { home, hint }: Mailbox) -> u64 {
-        u64::from_be_bytes(self.secret.tag(b"row", [home.0, hint].map(u16::to_be_bytes).as_flattened())) >> 8
+        u64::from_be_bytes(
+            self.secret.tag(b"row", [home.number(), hint].map(u16::to_be_bytes).as_flattened()),
+        ) >> 8
     }
 }
 

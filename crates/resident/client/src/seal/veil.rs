@@ -26,7 +26,7 @@ impl Veil {
         let mut hasher = blake3::Hasher::new_derive_key("harbor veil secret 1");
         let secret = Secret(hasher.update(me.signing.as_bytes()).update(&to.0).finalize().into());
         let shared = agree(&secret, to.0).expect("a conversation's key is usable");
-        let home = me.card().home.0 | if me.is_walk_up { WALK_UP } else { 0 };
+        let home = me.card().home.number() | if me.is_walk_up { WALK_UP } else { 0 };
         Self { public: fresh_public(&secret), key: me.card().key.0, home: home.to_be_bytes() }
             .masked(&shared, to)
     }
@@ -36,7 +36,7 @@ impl Veil {
         let shared = agree(&Secret(me.signing.to_scalar_bytes()), self.public)?;
         let Self { key, home, .. } = self.masked(&shared, &me.card().key);
         let home = u16::from_be_bytes(home);
-        Some((Card { key: ResidentKey(key), home: NodeId(home & !WALK_UP) }, home & WALK_UP != 0))
+        Some((Card { key: ResidentKey(key), home: NodeId::numbered(home & !WALK_UP) }, home & WALK_UP != 0))
     }
 
     fn masked(mut self, shared: &Secret, to: &ResidentKey) -> Self {

@@ -33,19 +33,19 @@ impl ReturnAddress {
         let &Self { mailbox: Mailbox { home, hint }, is_walk_up, handle, series, number, extras } = self;
         let mut bytes = hint.to_be_bytes().to_vec();
         if home.0 >> HOME_BITS == 0 && handle < SHORT_HANDLES && (series, number, extras) == (0, 1, 0) {
-            let word = if is_walk_up { WALK_UP } else { 0 } | (handle as u16) << HOME_BITS | home.0;
+            let word = if is_walk_up { WALK_UP } else { 0 } | (handle as u16) << HOME_BITS | home.number();
             bytes.extend(word.to_be_bytes());
         } else {
             let aside = if extras & Extras::ASIDE != 0 { LONG_ASIDE } else { 0 };
             let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | aside | (extras % Extras::ASIDE);
-            put(&mut bytes, &((LONG | home.0).to_be_bytes(), flags, handle, series, number));
+            put(&mut bytes, &((LONG | home.number()).to_be_bytes(), flags, handle, series, number));
         }
         bytes
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
         let [hint, word] = take::<[[u8; 2]; 2]>(bytes)?.map(u16::from_be_bytes);
-        let mailbox = |home| Mailbox { home: NodeId(home), hint };
+        let mailbox = |home| Mailbox { home: NodeId::numbered(home), hint };
         if word & LONG == 0 {
             let (mailbox, handle) =
                 (mailbox(word % (1 << HOME_BITS)), u32::from(word >> HOME_BITS) % SHORT_HANDLES);

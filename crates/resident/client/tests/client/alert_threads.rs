@@ -14,7 +14,7 @@ use crate::alerts::{DESK, HOUR, START, app, hand, standings, warning};
 const DAY: Duration = Duration::from_secs(86_400);
 
 fn near(nodes: &[u16], text: &str) -> Option<Warning> {
-    Some(Warning { area: Area::from_iter(nodes.iter().copied().map(NodeId)), ..warning(text)? })
+    Some(Warning { area: Area::from_iter(nodes.iter().copied().map(NodeId::numbered)), ..warning(text)? })
 }
 
 fn news(client: &Client, now: Instant) -> Vec<(AlertStanding, String)> {
@@ -39,7 +39,9 @@ fn attach(client: &mut Client, now: Instant, node: u16, unix: Instant) -> (Insta
     let uptime = Instant::ZERO + (unix - START);
     let now = client.handle_gateway_clock(now, GatewayClock { unix, uptime, run: Default::default() });
     client.handle_link_opened();
-    for packet in [ToApp::Challenge(Challenge { node: NodeId(node), nonce: [0; 16] }), ToApp::Attached] {
+    for packet in
+        [ToApp::Challenge(Challenge { node: NodeId::numbered(node), nonce: [0; 16] }), ToApp::Attached]
+    {
         client.handle_packet(now, packet).expect("it attaches");
     }
     client.drive(now).expect("a sound store");

@@ -123,7 +123,7 @@ impl Store {
     }
 
     /// What an emergency text says as a call, until it is marked.
-    fn plain_call(&self, is_open: bool, home: Option<u16>) -> Call {
+    fn plain_call(&self, is_open: bool, home: Option<u32>) -> Call {
         let (gateway, gateway_position) = home.and_then(|home| self.gateway(NodeId(home))).unzip();
         let stage = if is_open { Stage::Shown } else { Stage::Closed };
         Call { stage, gateway, gateway_position, is_unshared: true, ..Call::default() }

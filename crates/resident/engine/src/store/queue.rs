@@ -140,7 +140,7 @@ impl Store {
     }
 
     /// Each caller is where they last said, or else at their gateway, which `at_node` places.
-    pub fn pins(&self, at_node: impl Fn(u16) -> Option<[f64; 2]>) -> rusqlite::Result<Vec<Pin>> {
+    pub fn pins(&self, at_node: impl Fn(u32) -> Option<[f64; 2]>) -> rusqlite::Result<Vec<Pin>> {
         let sql = format!(
             "SELECT key, callers.holder, home, call ->> '$.position.east_km', call ->> '$.position.north_km'
             FROM ({CALLERS}) AS callers JOIN contact ON key = callers.contact
@@ -149,7 +149,7 @@ impl Store {
         );
         let pins = self.rows(&sql, [], |row| {
             let (contact, holder, home, east_km, north_km) =
-                <(String, u8, u16, Option<f64>, Option<f64>)>::try_from(row)?;
+                <(String, u8, u32, Option<f64>, Option<f64>)>::try_from(row)?;
             let exact = east_km.zip(north_km).map(<[f64; 2]>::from);
             let pin = |[east_km, north_km]: [f64; 2]| Pin {
                 contact,

@@ -47,7 +47,7 @@ impl App {
         let mut app = Self {
             engine: engine.unwrap(),
             database: (name, keeper),
-            home: NodeId(home),
+            home: NodeId::numbered(home),
             plan: plan.clone(),
         };
         app.take(plan);

@@ -169,7 +169,7 @@ impl County {
         self.open(who);
         let key = hex::FromHex::from_hex(&self.engine(who).status().me.as_ref().unwrap().key).unwrap();
         let App { name, home, .. } = self.apps[who];
-        self.plan.region.desks.push(Desk { name: name.into(), key, home: NodeId(home as u16) });
+        self.plan.region.desks.push(Desk { name: name.into(), key, home: NodeId::at(home) });
         if !was_running {
             self.stop(who);
         }
@@ -209,7 +209,7 @@ impl County {
         let config = Config {
             atlas: Arc::new(Atlas::new(&plan)),
             plan,
-            id: NodeId(node as u16),
+            id: NodeId::at(node),
             keys: self.keys[node].clone(),
             seed: std::array::from_fn(|place| boot.to_le_bytes()[place % 8]),
             foreign_links: Vec::new(),
@@ -322,7 +322,7 @@ impl County {
             (self.now + (EPOCH + self.gateways_ahead - self.gateways_behind), self.nodes[node].boot);
         let clock = GatewayClock { unix, run, uptime: self.now };
         self.apps[who].link = Some((node, AppConnection(self.number())));
-        let gateway = Gateway { node: NodeId(node as u16), plan_serial: self.plan.serial, clock };
+        let gateway = Gateway { node: NodeId::at(node), plan_serial: self.plan.serial, clock };
         self.tell(who, Traffic::Opened(gateway));
     }
 

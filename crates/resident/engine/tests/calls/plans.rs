@@ -182,7 +182,7 @@ fn a_dispatcher_who_is_listed_with_another_home_is_told_and_calls_go_elsewhere_a
     let [maria, pat, ana] =
         [("Maria", HALL), ("Pat", HILL), ("Ana", QUAY)].map(|it| county.settle(it.0, it.1));
     [maria, pat].into_iter().for_each(|who| county.list(who));
-    county.plan.region.desks[0].home = harbor_region::NodeId(QUAY as u16);
+    county.plan.region.desks[0].home = harbor_region::NodeId::at(QUAY);
     county.begin();
     county.go(maria, QUAY);
     county.call(ana, "help");

@@ -211,7 +211,7 @@ mod tests {
     use super::*;
 
     fn nodes(numbers: &[u16]) -> Nodes {
-        numbers.iter().copied().map(NodeId).collect()
+        numbers.iter().copied().map(NodeId::numbered).collect()
     }
 
     /// Message `n` is sent at `n`.

@@ -23,7 +23,7 @@ impl Town {
         };
         let mut dialler = Dialler::new(8);
         dialler.aim(Instant::ZERO, HOME, &Vec::from_iter((0..addresses).map(candidate)));
-        let up = up.iter().map(|&(address, node)| (address, NodeId(node))).collect();
+        let up = up.iter().map(|&(address, node)| (address, NodeId::numbered(node))).collect();
         Self { dialler, now: Instant::ZERO, up, answers: Vec::new(), dials: Vec::new(), most_at_once: 0 }
     }
 

@@ -1,0 +1,33 @@
+//! What a bundle has met between counties. No county hears of another's faults, so its mail carries what it needs of them.
+
+use harbor_region::CountyCode;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Trail {
+    /// The borders that it has crossed since it last set out.
+    pub crossings: u8,
+    /// A county on its way had no fiber for it, so none after that counts on any.
+    pub is_overland: bool,
+    /// The counties that could bring it no nearer to its target, in order. No later way passes through them.
+    pub dead_ends: [Option<CountyCode>; 3],
+}
+
+impl Trail {
+    pub const NONE: Self = Self { crossings: 0, is_overland: false, dead_ends: [None; 3] };
+
+    pub fn is_imported(self) -> bool {
+        self.crossings > 0
+    }
+
+    /// For a bundle that sets out again, or for another target.
+    pub fn afresh(self) -> Self {
+        Self { crossings: self.crossings.min(1), ..Self::NONE }
+    }
+
+    /// `None` if it has met too many.
+    pub fn with_dead_end(mut self, county: CountyCode) -> Option<Self> {
+        *self.dead_ends.iter_mut().find(|it| it.is_none_or(|it| it == county))? = Some(county);
+        Some(self)
+    }
+}

@@ -1,0 +1,91 @@
+//! A county as others know it: enough to choose a border for one of its nodes, and no more.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Districts, Medium, NodeId, NodeKind, Region};
+
+/// A county's districts, and what joins each to another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch {
+    /// The first number of each run of nodes, in order, and their district.
+    pub runs: Vec<(u16, u8)>,
+    pub ties: Vec<Tie>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tie {
+    pub district: u8,
+    pub by: Bond,
+    /// A node of the other district, as the sketch's county names it.
+    pub to: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bond {
+    Fiber,
+    /// A link that should outlast a fiber cut.
+    Link,
+    Radio,
+    Window,
+}
+
+impl Sketch {
+    /// A larger county's districts are taken several to one, which bounds a row and the work on it.
+    const MOST_DISTRICTS: usize = 1 << u8::BITS;
+
+    pub fn of(region: &Region) -> Self {
+        let districts = Districts::of(region);
+        let merged = districts.names.len().div_ceil(Self::MOST_DISTRICTS);
+        let district = |node| (districts.containing(node) / merged) as u8;
+        let own = region.node_ids().filter(|&node| !region.is_guest(node));
+        let mut runs = Vec::from_iter(own.map(|node| (node.number(), district(node))));
+        runs.dedup_by_key(|run| run.1);
+
+        let mut firsts = [NodeId(0); Self::MOST_DISTRICTS];
+        runs.iter()
+            .rev()
+            .for_each(|&(first, district)| firsts[usize::from(district)] = NodeId::numbered(first));
+        let mut ties = BTreeSet::new();
+        let mut tie = |a: NodeId, b: NodeId, by| {
+            if region.is_guest(a) || region.node(a).revoked || region.node(b).revoked {
+                return;
+            }
+            let own = (district(a) < district(b)).then_some(firsts[usize::from(district(b))]);
+            let to = region.guest(b).map(|guest| guest.name).or(own);
+            ties.extend(to.map(|to| Tie { district: district(a), by, to }));
+        };
+        for link in &region.links {
+            let by = match link.medium {
+                _ if link.window.is_some() => Bond::Window,
+                Medium::Fiber => Bond::Fiber,
+                _ => Bond::Link,
+            };
+            tie(link.a, link.b, by);
+            tie(link.b, link.a, by);
+        }
+        let is_gateway = |node| region.node(node).kind == NodeKind::Gateway;
+        for channel in &region.channels {
+            // Two districts whose radios meet on a third's channel are no nearer than by way of that third.
+            let is_a_districts =
+                channel.range_km.is_none() && channel.members.iter().any(|&it| is_gateway(it));
+            for (&a, &b) in channel.members.iter().flat_map(|a| channel.members.iter().map(move |b| (a, b))) {
+                if (!is_a_districts || is_gateway(a) || is_gateway(b)) && region.in_range(channel, a, b) {
+                    tie(a, b, Bond::Radio);
+                }
+            }
+        }
+        Self { runs, ties: ties.into_iter().collect() }
+    }
+
+    /// There is always one.
+    pub fn districts(&self) -> usize {
+        self.runs.iter().map(|&(_, district)| usize::from(district)).max().unwrap_or(0) + 1
+    }
+
+    /// A node that is newer than the sketch is taken to be beside the last one.
+    pub fn district_of(&self, number: u16) -> u8 {
+        self.runs[..self.runs.partition_point(|run| run.0 <= number)].last().map_or(0, |run| run.1)
+    }
+}
