@@ -245,10 +245,7 @@ mod tests {
             let Some(record) = Record::decode(&bytes.into()) else { continue };
             let record = Record { is_first_version: false, ..record };
             let encoded = record.encode();
-            assert_eq!(
-                encoded.len(),
-                header_bytes(record.entry().is_own()) + record.bundle.envelope.sealed.len()
-            );
+            assert_eq!(encoded.len(), header_bytes_of(&record.entry()) + record.bundle.envelope.sealed.len());
             assert_eq!(Record::decode(&encoded.into()), Some(record));
             accepted += 1;
         }
