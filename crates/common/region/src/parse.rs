@@ -6,7 +6,7 @@ use std::path::Path;
 
 use crate::input::{Fields, FileError, Names, Value};
 use crate::parse_radio::{channel, modem};
-use crate::{Alerter, Position, Survey, desk_key};
+use crate::{Alerter, MOST_COUNTIES, Position, Survey, Treaties, desk_key};
 use crate::{Band, Channel, ChannelId, Desk, Link, Medium, Node, NodeId, NodeKind, Region, Site, Window};
 
 /// Nodes, links and channels are numbered in 16 bits.
@@ -45,11 +45,15 @@ impl Region {
             "access_point",
             "revoked_desks",
             "revoked_alerters",
+            "code",
+            "refuge",
+            "county",
         ])?;
         let node_names = names_in(file, "node", MOST_NUMBERED)?;
         let channel_names = names_in(file, "channel", MOST_NUMBERED)?;
         names_in(file, "link", MOST_NUMBERED)?;
         names_in(file, "desk", MOST_DESKS)?;
+        names_in(file, "county", MOST_COUNTIES)?;
         names_in(file, "alerter", MOST_ALERTERS)?;
 
         let band = file.optional("band", |value| value.word(&Band::WORDS))?;
@@ -67,7 +71,7 @@ impl Region {
         if nodes.is_empty() {
             return Err(FileError::new("a region needs at least one [[node]]"));
         }
-        Ok(Self {
+        let region = Self {
             name: file.optional("name", Value::text)?.unwrap_or("region").to_owned(),
             links: file.each("link", |table| link(table, &node_names))?,
             desks: file.each("desk", |table| desk(table, &node_names, &nodes))?,
@@ -77,10 +81,12 @@ impl Region {
             })?,
             bars_walk_up_chat: file.optional("walk_up_chat", Value::flag)? == Some(false),
             lifetime_days: file.optional("lifetime_days", |value| Ok(value.whole(LIFETIME_DAYS)? as u8))?,
-            treaties: None,
+            treaties: Treaties::read(file)?,
             nodes,
             channels,
-        })
+        };
+        region.check_treaties().map_err(FileError::new)?;
+        Ok(region)
     }
 }
 
@@ -130,6 +136,9 @@ fn node(
         "storage_mib",
         "revoked",
         "revocation",
+        "county",
+        "guest",
+        "key",
         "address",
         "listen",
         "apps",

@@ -2,7 +2,7 @@
 //!
 //! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, any
 //! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
-//! earlier operators' keys and any lifetime, and then the operator's Ed25519 signature over all of that.
+//! earlier operators' keys and any lifetime and treaties, and then the operator's Ed25519 signature over all of that.
 
 use std::fs::File;
 use std::io::Read;
@@ -15,7 +15,7 @@ use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession, old_
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
 /// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
-/// the [`Past`], and version 5 its revocations and the lifetime. All are read.
+/// the [`Past`], and version 5 its revocations, the lifetime and treaties. All are read.
 const VERSION: u8 = 5;
 const VERSION_WITHOUT_REVOCATIONS: u8 = 4;
 /// No plan is larger than the largest region file and a key for each node.
@@ -89,16 +89,18 @@ impl OperatorKey {
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
         let header = |version| [&MAGIC[..], &[version], &founder.unwrap_or(self.id()).0].concat();
-        let header = match plan.past.revocations.is_empty() && plan.region.lifetime_days.is_none() {
+        let Region { lifetime_days, treaties, .. } = &plan.region;
+        let extras = (lifetime_days.is_some() || treaties.is_some()).then_some((lifetime_days, treaties));
+        let header = match plan.past.revocations.is_empty() && extras.is_none() {
             true => postcard::to_extend(handovers, header(VERSION_WITHOUT_REVOCATIONS)),
             false => postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION)),
         };
         let dispatch = self.dispatch_for(plan);
         let body = (plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
-        let encoded = header.and_then(|header| match plan.region.lifetime_days {
+        let encoded = header.and_then(|header| match extras {
             None if dispatch.bridges.is_empty() => postcard::to_extend(&body, header),
             None => postcard::to_extend(&(body, &dispatch.bridges), header),
-            Some(days) => postcard::to_extend(&(body, &dispatch.bridges, days), header),
+            Some(extras) => postcard::to_extend(&(body, &dispatch.bridges, extras), header),
         });
         let mut bytes = encoded.expect("a plan holds only types that postcard encodes");
         bytes.extend(self.signing.sign(&bytes).to_bytes());
@@ -143,12 +145,16 @@ impl Plan {
                 let (bridges, rest) =
                     if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
                 let (serial, region, keys): (_, Region, _) = old;
-                let region = Region { lifetime_days: rest.first().copied(), ..region };
+                let (lifetime_days, treaties) =
+                    if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
+                let region = Region { lifetime_days, treaties, ..region };
                 Ok(((serial, region, keys), past, Dispatch::with_bridges(dispatch, bridges)))
             }),
         }
         .map_err(|_| PlanError::Malformed)?;
-        let is_sound = keys.len() == region.nodes.len() && names_only_its_own_nodes(&region);
+        let is_sound = keys.len() == region.nodes.len()
+            && names_only_its_own_nodes(&region)
+            && region.check_treaties().is_ok();
         if !is_sound || !succession.serials().contains(&serial) {
             return Err(PlanError::Malformed);
         }

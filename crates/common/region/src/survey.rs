@@ -25,6 +25,8 @@ pub struct Survey {
     pub cards: BTreeMap<[u8; 32], String>,
     /// The keys of desks and alerters that are void for good.
     pub revoked: Vec<(Role, [u8; 32])>,
+    /// In a scenario, who runs each node. Empty if one operator runs them all.
+    pub counties: Vec<String>,
 }
 
 pub(crate) const REVOKED_LISTS: [(&str, Role); 2] =
@@ -82,7 +84,17 @@ impl Survey {
             })?;
             cards.extend(keys.into_iter().zip(found).filter_map(|(key, card)| Some((key, card?))));
         }
-        Ok(Self { premises, cards, revoked, ..Self::new(region, positions, residents) })
+        let is_divided =
+            file.each("node", |table| Ok(table.fields()?.get("county").is_some()))?.contains(&true);
+        let county = |table: &Value| {
+            let fields = table.fields()?;
+            let county = fields
+                .get("county")
+                .ok_or_else(|| fields.error("\"county\" is missing, and other nodes have it"))?;
+            Ok(county.text()?.trim().to_owned())
+        };
+        let counties = if is_divided { file.each("node", county)? } else { Vec::new() };
+        Ok(Self { counties, premises, cards, revoked, ..Self::new(region, positions, residents) })
     }
 
     /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed.
@@ -92,7 +104,15 @@ impl Survey {
             [node.x_km, node.y_km] = position.on_grid(positions[0]);
         }
         let premises = vec![Premises::default(); region.nodes.len()];
-        Self { premises, region, positions, residents, cards: BTreeMap::new(), revoked: Vec::new() }
+        Self {
+            premises,
+            region,
+            positions,
+            residents,
+            cards: BTreeMap::new(),
+            revoked: Vec::new(),
+            counties: Vec::new(),
+        }
     }
 }
 

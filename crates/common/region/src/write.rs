@@ -40,6 +40,10 @@ impl Survey {
                 out.put(list, keys);
             }
         }
+        if let Some(treaties) = &region.treaties {
+            out.put("code", treaties.code.to_string());
+            out.put("refuge", Vec::from_iter(treaties.refuge.iter().map(|gateway| gateway.to_text())));
+        }
         let first = self.premises.first().and_then(|site| site.antenna);
         let common = first.filter(|_| self.premises.iter().all(|site| site.antenna == first));
         out.antenna(common);
@@ -47,6 +51,12 @@ impl Survey {
             let mut premises = self.premises[index];
             premises.antenna.take_if(|_| common.is_some());
             out.node(node, self.positions.get(index), self.residents[index], premises);
+            self.counties.get(index).inspect(|county| out.put("county", county.as_str()));
+            if let Some(guest) = region.guest(NodeId::at(index)) {
+                out.put("guest", guest.name.to_text());
+                out.put("key", hex::encode(guest.key.0));
+            }
+            node.site.modems.iter().for_each(|modem| out.modem(modem));
         }
         region.links.iter().for_each(|link| out.link(link));
         region.channels.iter().for_each(|channel| out.channel(channel));
@@ -62,6 +72,10 @@ impl Survey {
             out.put("name", &*alerter.name);
             out.put("key", alerter.key_text());
             self.cards.get(&alerter.key).inspect(|card| out.put("card", card.as_str()));
+        }
+        for county in region.counties() {
+            out.table("county");
+            county.to_toml().into_iter().for_each(|(key, value)| out.put(key, value));
         }
         out.text
     }
@@ -138,7 +152,6 @@ impl<'a> Writer<'a> {
                 self.put(key, socket.to_string());
             }
         }
-        site.modems.iter().for_each(|modem| self.modem(modem));
     }
 
     fn antenna(&mut self, antenna: Option<Antenna>) {

@@ -66,7 +66,7 @@ impl Residents {
         region.alerters.push(Alerter { name: DESK.into(), key });
         Ok(Self {
             apps: [ana, ben, desk],
-            plan: harbor_run::lab_plan(scenario, seed, seed).0,
+            plan: Plan::clone(&harbor_run::lab_plans(scenario, seed, seed).parts[0].plan),
             plan_file: out.join("region.plan"),
             operator,
             _folders: folders,

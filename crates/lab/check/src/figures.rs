@@ -98,12 +98,10 @@ impl Figures {
         ];
         totals.extend(costs(summary));
         totals.extend(ledger.calls.mean_readers().map(|mean| ("desks_each_call", mean)));
-        let alert_waits = ledger.alerts.waits_of_all(scenario.residents.len());
+        let alert_waits = ledger.alerts.waits_of_all(scenario);
         let unalerted = alert_waits.iter().filter(|&&wait| wait == NEVER).count() as f64;
         totals.extend((!alert_waits.is_empty()).then_some(("alert_unshown", unalerted)));
-        totals.extend(
-            ledger.plans.nodes_behind(&scenario.region, summary).map(|count| ("nodes_behind", count)),
-        );
+        totals.extend(ledger.plans.nodes_behind(scenario, summary).map(|count| ("nodes_behind", count)));
         let is_served =
             |who: ResidentId| scenario.desks.iter().any(|desk| islands[desk.index()] == islands[who.index()]);
         let mut groups = call_waits(ledger, is_served);

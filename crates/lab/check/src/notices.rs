@@ -1,7 +1,7 @@
 //! Calls and alerts. They have no position, and each of their readers shows one once.
 
 use harbor_region::input::quoted;
-use harbor_scenario::{Digest, MessageId, Notice, ResidentId};
+use harbor_scenario::{Digest, MessageId, Notice, ResidentId, Scenario};
 use rustc_hash::FxHashMap;
 
 use crate::fault::{Fault, Findings};
@@ -106,10 +106,10 @@ impl Notices {
         (!self.entries.is_empty()).then(|| (1e3 * readers as f64 / self.entries.len() as f64).round() / 1e3)
     }
 
-    /// For each entry, the wait of every resident but its author.
-    pub fn waits_of_all(&self, residents: usize) -> Vec<Micros> {
+    /// For each entry, the wait of every resident of its county but its author.
+    pub fn waits_of_all(&self, scenario: &Scenario) -> Vec<Micros> {
         let waits = self.entries.iter().flat_map(|entry| {
-            let others = (0..residents as u32).map(ResidentId).filter(|who| *who != entry.from);
+            let others = scenario.countrymen(entry.from).filter(|who| *who != entry.from);
             others.map(|who| entry.wait(entry.readers.get(&who).map_or(NEVER, |seen| seen.0)))
         });
         waits.collect()

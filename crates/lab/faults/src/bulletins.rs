@@ -52,7 +52,7 @@ pub(crate) fn judge(
     }));
     for step in scenario.timeline()? {
         let Action::Alert(Notice { id, from, .. }) = step?.action else { continue };
-        let mut readers = (0..scenario.residents.len() as u32).map(ResidentId);
+        let mut readers = scenario.countrymen(from);
         if let Some(reader) =
             readers.find(|who| *who != from && !departed.contains(who) && !shown.contains(&(&id, *who)))
         {

@@ -28,6 +28,8 @@ pub enum Harsh {
     Pockets,
     /// More residents, who all come to one node.
     Crowds,
+    /// The region is dealt out among several counties.
+    Borders,
 }
 
 impl std::str::FromStr for Harsh {
@@ -42,7 +44,8 @@ impl std::str::FromStr for Harsh {
             "takers" => Ok(Self::Takers),
             "pockets" => Ok(Self::Pockets),
             "crowds" => Ok(Self::Crowds),
-            _ => Err("expected clocks, restores, callers, disks, takers, pockets or crowds"),
+            "borders" => Ok(Self::Borders),
+            _ => Err("expected clocks, restores, callers, disks, takers, pockets, crowds or borders"),
         }
     }
 }

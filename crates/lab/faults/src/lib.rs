@@ -8,6 +8,7 @@
 //! | `mishaps` | Draws the faults |
 //! | `harsh` | Draws the faults that can be left out of a trial |
 //! | `roaming` | Draws the phones that come and go, and the crowds |
+//! | `borders` | Deals the region out among counties |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
@@ -17,6 +18,7 @@
 //! | `verdict` | Judges the history: the checker's promises, and then liveness |
 
 mod audit;
+mod borders;
 mod bulletins;
 mod calls;
 mod dice;

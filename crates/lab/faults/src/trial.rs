@@ -10,11 +10,12 @@ use crate::dice::Dice;
 use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
 use crate::script::CALM;
-use crate::{Failure, Pass, Script, Settings, Target, roaming, terrain, traffic};
+use crate::{Failure, Pass, Script, Settings, Target, borders, roaming, terrain, traffic};
 
 #[derive(Clone)]
 pub struct Trial {
     region: Region,
+    counties: Vec<String>,
     residents: Vec<Resident>,
     contacts: Vec<(ResidentId, ResidentId)>,
     dispatch: Dispatch,
@@ -74,7 +75,18 @@ impl Trial {
             },
         };
         let dispatch = Dispatch::default();
-        Self { region, residents, contacts, dispatch, episodes, storm, refuges, settings, modem }
+        Self {
+            region,
+            counties: Vec::new(),
+            residents,
+            contacts,
+            dispatch,
+            episodes,
+            storm,
+            refuges,
+            settings,
+            modem,
+        }
     }
 
     /// The same trial, with these kinds of fault besides.
@@ -82,7 +94,9 @@ impl Trial {
         let (residents, storm) = (self.residents.len(), self.storm);
         let others = (0..residents as u32).map(ResidentId).filter(|who| !self.dispatch.desks.contains(who));
         let others = Vec::from_iter(others);
-        for &kind in kinds {
+        // Borders leave out what the other kinds have drawn, if it can't cross them.
+        let (last, first): (Vec<_>, Vec<_>) = kinds.iter().partition(|&&kind| kind == Harsh::Borders);
+        for &kind in first.into_iter().chain(last) {
             let dice = &mut Dice::new(self.settings.seed.rotate_left(32) ^ kind as u64);
             match kind {
                 Harsh::DeviceClocks => {
@@ -102,6 +116,7 @@ impl Trial {
                     self.episodes
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
+                Harsh::Borders => self.divide(dice),
                 Harsh::Takers => self.dispatch.onlookers.clear(),
                 Harsh::Pockets if dice.chance(0.4) => self.pocket(dice, &others),
                 Harsh::Crowds if dice.chance(0.25) => self.crowd(dice),
@@ -109,6 +124,31 @@ impl Trial {
             }
         }
         self
+    }
+
+    /// A county's calls, alerts and plans stay within it, so only those who do so too make them.
+    fn divide(&mut self, dice: &mut Dice) {
+        let scars = Scars::of(&self.episodes);
+        self.counties = borders::draw(dice, &self.region, &scars);
+        let scenario = self.script().scenario;
+        let travellers = borders::travellers(&scenario);
+        let Dispatch { desks, unattended, onlookers, .. } = &mut self.dispatch;
+        [&mut *desks, unattended, onlookers]
+            .into_iter()
+            .for_each(|list| list.retain(|who| !travellers.contains(who)));
+        self.episodes.retain(|episode| {
+            episode.steps.iter().all(|step| match &step.action {
+                Action::Call(call) => {
+                    !travellers.contains(&call.from)
+                        && scenario
+                            .countrymen(call.from)
+                            .any(|who| desks.contains(&who) && !scars.departed.contains(&who))
+                }
+                Action::Alert(alert) => scenario.countrymen(alert.from).all(|who| !travellers.contains(&who)),
+                Action::Publish { from, .. } => !travellers.contains(from),
+                _ => true,
+            })
+        });
     }
 
     fn pocket(&mut self, dice: &mut Dice, owners: &[ResidentId]) {
@@ -159,6 +199,7 @@ impl Trial {
             unattended: scenario.unattended,
             onlookers: scenario.onlookers,
         } = self.dispatch.clone();
+        scenario.counties.clone_from(&self.counties);
         Script { scenario, settings: self.settings.clone() }
     }
 

@@ -124,6 +124,9 @@ pub struct Variant {
     /// A county's residents, in place of the story's number; traffic grows with it
     #[arg(long)]
     pub residents: Option<usize>,
+    /// Deal the districts out to this many operators, who have treaties with their neighbours
+    #[arg(long)]
+    pub counties: Option<usize>,
     /// Leave the fault out of a real storm's story, and send the same messages
     #[arg(long = "control")]
     pub is_control: bool,
@@ -137,6 +140,8 @@ pub enum VariantError {
     Nodes,
     #[error("a county has from {} to {} residents", COUNTY_RESIDENTS.start(), COUNTY_RESIDENTS.end())]
     Residents,
+    #[error("--counties may be from 1 to {0}, as each needs a district")]
+    Counties(usize),
     #[error("the scenario {0} has no control; only those of a real storm do")]
     NoControl(Story),
 }
@@ -154,8 +159,8 @@ impl Story {
 
     /// A county's nodes are rounded up to whole districts.
     pub fn generate_as(self, variant: Variant) -> Result<Scenario, VariantError> {
-        let Variant { nodes, residents, is_control, .. } = variant;
-        if nodes.or(residents).is_some() && self.usual_nodes().is_none() {
+        let Variant { nodes, residents, counties, is_control, .. } = variant;
+        if nodes.or(residents).or(counties).is_some() && self.usual_nodes().is_none() {
             Err(VariantError::Fixed(self))
         } else if nodes.is_some_and(|nodes| !COUNTY_NODES.contains(&nodes)) {
             Err(VariantError::Nodes)
@@ -164,7 +169,12 @@ impl Story {
         } else if is_control && !self.has_control() {
             Err(VariantError::NoControl(self))
         } else {
-            Ok(self.tell(variant))
+            let mut scenario = self.tell(variant);
+            if let Some(count) = counties {
+                scenario.counties =
+                    land::counties(&scenario.region, count).map_err(VariantError::Counties)?;
+            }
+            Ok(scenario)
         }
     }
 
@@ -198,7 +208,7 @@ impl Story {
         }
     }
 
-    fn tell(self, Variant { seed, map, nodes, residents, is_control }: Variant) -> Scenario {
+    fn tell(self, Variant { seed, map, nodes, residents, is_control, .. }: Variant) -> Scenario {
         let nodes = nodes.or(self.usual_nodes()).unwrap_or_default();
         let residents = residents.or((self == Self::Thousand).then_some(100 * nodes));
         let rng = || ChaCha8Rng::seed_from_u64(seed);

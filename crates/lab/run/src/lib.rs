@@ -21,7 +21,7 @@ mod usage;
 mod watch;
 
 pub use emulator::Channels;
-pub use harbor_town::{lab_plan, operator};
+pub use harbor_town::{lab_plans, operator};
 pub use layout::Spread;
 pub use run::{Lateness, Options, Outcome, Run};
 pub use usage::{Usage, usage};

@@ -77,8 +77,8 @@ impl Run {
     /// Blocks until the run is over. However it ends, no node is left running.
     pub fn play(self, scenario: &Scenario, outline: &Outline, watcher: Watcher) -> anyhow::Result<Outcome> {
         let Self { options, controls, orders, apps_host } = self;
-        let plan = Arc::new(harbor_town::lab_plan(scenario, options.seed, options.seed).0);
-        let (region, clock) = (&plan.region, Clock::new());
+        let division = Arc::new(harbor_town::lab_plans(scenario, options.seed, options.seed));
+        let (region, clock) = (&scenario.region.in_lab(), Clock::new());
         refuse_disk_faults(scenario)?;
         let fingerprint = scenario.fingerprint()?;
         let air = Arc::new(Air { log: Mutex::new(AirLog::new(region)), zero: OnceLock::new() });
@@ -104,7 +104,7 @@ impl Run {
         if layout.has_apps {
             watcher(News::Stage(Stage::MakingApps));
             history = Some(HistoryWriter::create(&options.out, &scenario.residents)?);
-            towns = Some(Town::found(scenario, &plan, options.seed, shards, clock.now())?);
+            towns = Some(Town::found(scenario, &division, options.seed, shards, clock.now())?);
         }
         watcher(News::Stage(Stage::Starting));
         let script = Script::new(scenario.timeline()?).peekable();
@@ -112,9 +112,8 @@ impl Run {
         let locations: Vec<_> = located.iter().map(|location| location.subscribe()).collect();
         let emulator = Emulator::start(clock, region, options.seed, &mut layout, &locations, &watcher)?;
         let fleet =
-            Fleet::create(region, &options, &layout, !missed.is_zero(), &located, &watcher, &controls)?;
-        let apps =
-            towns.map(|towns| Apps::start(clock, towns, &fleet.plan, &locations, &controls)).transpose()?;
+            Fleet::create(&division, &options, &layout, !missed.is_zero(), &located, &watcher, &controls)?;
+        let apps = towns.map(|towns| Apps::start(clock, towns, &locations, &controls)).transpose()?;
         let (tally, is_stopped) = (Default::default(), false);
         let mut director =
             Director { clock, emulator, fleet, apps, script, orders, watcher, tally, is_stopped };

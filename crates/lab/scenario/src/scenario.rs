@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::input::quoted;
-use harbor_region::{FileError, Region};
+use harbor_region::{FileError, NodeId, Region, Survey};
 use rustc_hash::FxHashSet;
 use sha2::{Digest as _, Sha256};
 
@@ -27,6 +27,8 @@ const TIMELINE_FILE: &str = "timeline.jsonl";
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub region: Region,
+    /// Who runs each node. Empty if one operator runs them all.
+    pub counties: Vec<String>,
     pub residents: Vec<Resident>,
     /// Pairs who exchanged one message each way before the run. No pair is here twice.
     pub contacts: Vec<(ResidentId, ResidentId)>,
@@ -54,7 +56,8 @@ pub struct Outline {
     pub sends: u64,
     /// Each with its author.
     pub alerts: Vec<(crate::MessageId, ResidentId)>,
-    pub residents: usize,
+    /// Over all alerts, the residents of their counties.
+    pub alert_readers: usize,
     pub plans: u64,
     /// The time of the last step before the end.
     pub last_step: Duration,
@@ -72,6 +75,7 @@ impl Scenario {
         steps: Vec<Step>,
     ) -> Self {
         Self {
+            counties: Vec::new(),
             region,
             residents,
             contacts,
@@ -90,7 +94,7 @@ impl Scenario {
 
     /// Reads all but the timeline, which may be too long to hold.
     pub fn load(folder: &Path) -> Result<Self, FileError> {
-        let region = Region::load(&folder.join(REGION_FILE))?;
+        let Survey { region, counties, .. } = Survey::load(&folder.join(REGION_FILE))?;
         let (residents, names) = people::read_residents(&folder.join(RESIDENTS_FILE), &region)?;
         let contacts = people::read_contacts(&folder.join(CONTACTS_FILE), &names)?;
         let desks = people::read_names(&folder.join(DESKS_FILE), &names)?;
@@ -99,6 +103,7 @@ impl Scenario {
         let onlookers = people::read_names(&folder.join(ONLOOKERS_FILE), &names)?;
         Ok(Self {
             region,
+            counties,
             residents,
             contacts,
             desks,
@@ -107,6 +112,22 @@ impl Scenario {
             onlookers,
             steps: Steps::File(folder.join(TIMELINE_FILE)),
         })
+    }
+
+    /// Whether one operator runs both nodes.
+    pub fn is_one_county(&self, a: NodeId, b: NodeId) -> bool {
+        self.counties.get(a.index()) == self.counties.get(b.index())
+    }
+
+    pub fn home(&self, who: ResidentId) -> NodeId {
+        self.residents[who.index()].home
+    }
+
+    /// All who live in this resident's county, which includes them.
+    pub fn countrymen(&self, of: ResidentId) -> impl Iterator<Item = ResidentId> {
+        (0..self.residents.len() as u32)
+            .map(ResidentId)
+            .filter(move |&who| self.is_one_county(self.home(who), self.home(of)))
     }
 
     /// Streams the timeline from its start. The stream may move to another thread.
@@ -119,8 +140,7 @@ impl Scenario {
 
     /// Reads the whole timeline, so that a mistake in it is found before the run starts.
     pub fn outline(&self) -> Result<Outline, FileError> {
-        let (mut timeline, mut outline) =
-            (self.timeline()?, Outline { residents: self.residents.len(), ..Outline::default() });
+        let (mut timeline, mut outline) = (self.timeline()?, Outline::default());
         let (mut ids, mut snapshots, mut backups) = <(FxHashSet<_>, FxHashSet<_>, FxHashSet<_>)>::default();
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             (outline.last_step, outline.end) = (outline.end, at);
@@ -133,6 +153,17 @@ impl Scenario {
                 }
                 Action::Call(_) if self.desks.is_empty() => {
                     return Err(timeline.error(format!("a call needs a desk, and {DESKS_FILE} lists none")));
+                }
+                Action::Call(call)
+                    if !self
+                        .desks
+                        .iter()
+                        .any(|&desk| self.is_one_county(self.home(desk), self.home(call.from))) =>
+                {
+                    let name = quoted(&self.residents[call.from.index()].name);
+                    return Err(timeline.error(format!(
+                        "a call needs a desk, and {DESKS_FILE} lists none in the county of {name}"
+                    )));
                 }
                 Action::Call(call) if call.text.len() > Class::Emergency.largest_body_bytes() => {
                     let most = Class::Emergency.largest_body_bytes();
@@ -147,7 +178,10 @@ impl Scenario {
                 Action::Call(ref notice) | Action::Alert(ref notice) => {
                     match action {
                         Action::Call(_) => outline.sends += 1,
-                        _ => outline.alerts.push((notice.id.clone(), notice.from)),
+                        _ => {
+                            outline.alerts.push((notice.id.clone(), notice.from));
+                            outline.alert_readers += self.countrymen(notice.from).count();
+                        }
                     }
                     if let Some(id) = ids.replace(notice.id.clone()) {
                         return Err(timeline.repeated(&id));
@@ -214,7 +248,8 @@ impl Scenario {
     pub fn save(&self, folder: &Path) -> io::Result<()> {
         self.spare_other_files(folder)?;
         fs::create_dir_all(folder)?;
-        fs::write(folder.join(REGION_FILE), self.region.to_toml())?;
+        let survey = Survey { counties: self.counties.clone(), ..self.region.clone().into() };
+        fs::write(folder.join(REGION_FILE), survey.to_toml())?;
         let homes = self.residents.iter().map(|who| [&*who.name, &*self.region.node(who.home).name]);
         people::write_rows(&folder.join(RESIDENTS_FILE), ["name", "home"], homes)?;
         let pairs = self.contacts.iter().map(|&(a, b)| [a, b].map(|who| &*self.residents[who.index()].name));

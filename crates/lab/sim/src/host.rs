@@ -1,9 +1,11 @@
 //! One node's machine: its power, its disk and its clocks.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_region::{Division, NodeId, Seat};
 use harbor_scenario::{DiskState, StartDisk};
 use harbor_stack::{Config, Input, Output, Stack, Status};
 use harbor_store::{Faults, MemoryDisk};
@@ -13,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::ZERO;
 use crate::agenda::earlier;
 use crate::apps::unix_time;
+use crate::county::County;
 use crate::plans::Edition;
 
 /// What one slice of a long job is taken to cost. All other work takes no time.
@@ -27,6 +30,7 @@ pub(crate) struct Host {
     process: Option<Process>,
     /// Whether the world has it on its list of hosts to drive.
     pub(crate) awaits_drive: bool,
+    county: Option<County>,
     machine: Box<Machine>,
 }
 
@@ -69,7 +73,18 @@ impl Process {
 }
 
 impl Host {
-    pub(crate) fn new(config: Config, installed: Edition, options: &crate::Options) -> Self {
+    /// `installed` has each county's first plan.
+    pub(crate) fn new(
+        division: &Arc<Division>,
+        node: NodeId,
+        installed: &[Edition],
+        seed: [u8; 32],
+        options: &crate::Options,
+    ) -> Self {
+        let (Seat { part, id }, keys) = (division.seat(node), division.keys[node.index()].clone());
+        let installed = installed[part].clone();
+        let Edition { plan, atlas, .. } = installed.clone();
+        let config = Config { plan, atlas, id, keys, seed, foreign_links: Vec::new() };
         let machine = Machine {
             rng: ChaCha8Rng::from_seed(config.seed),
             config,
@@ -86,7 +101,12 @@ impl Host {
             written_before: 0,
             written_mark: 0,
         };
-        Self { process: None, awaits_drive: false, machine: Box::new(machine) }
+        Self {
+            process: None,
+            awaits_drive: false,
+            county: County::of(division, part),
+            machine: Box::new(machine),
+        }
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -204,10 +224,13 @@ impl Host {
         process.sync_ends = Some(now + takes);
     }
 
-    pub(crate) fn handle(&mut self, now: Instant, input: Input) {
+    pub(crate) fn handle(&mut self, now: Instant, mut input: Input) {
         match &mut self.process {
             Some(Process { paused: Some(held), .. }) => held.push(input),
-            Some(process) => process.node.handle(process.clock(now), input),
+            Some(process) => {
+                self.county.iter().for_each(|county| county.renumber_input(&mut input));
+                process.node.handle(process.clock(now), input);
+            }
             None => {}
         }
     }
@@ -225,7 +248,9 @@ impl Host {
     }
 
     pub(crate) fn poll_output(&mut self) -> Option<Output> {
-        self.process.as_mut()?.node.poll_output()
+        let mut output = self.process.as_mut()?.node.poll_output()?;
+        self.county.iter().for_each(|county| county.renumber_output(&mut output));
+        Some(output)
     }
 
     /// When to drive it next. Ask once after each drive.

@@ -9,6 +9,7 @@
 //! | `agenda` | Whose deadline is next |
 //! | `host` | One node's machine: power, disk and clocks |
 //! | `plans` | The plans that nodes take up |
+//! | `county` | How a county's plan numbers the scenario's links and channels |
 //! | `links` | TCP connections over the IP links |
 //! | `radios` | The channels, as far as their nodes' hosts |
 //! | `gates` | Each host's duty gates |
@@ -20,6 +21,7 @@
 mod agenda;
 mod apps;
 mod chronicle;
+mod county;
 mod gates;
 mod host;
 mod links;

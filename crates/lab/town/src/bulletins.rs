@@ -7,7 +7,7 @@ use bytes::Bytes;
 use harbor_alert::{Area, Signed, Thread, Warning, Wording};
 use harbor_bundle::Instant;
 use harbor_client::{Client, Error};
-use harbor_region::{NodeId, OperatorKey, Plan};
+use harbor_region::{Division, NodeId, Part, Plan};
 use harbor_scenario::{Digest, MessageId, Notice, ResidentId, What};
 
 /// As the scenario's format says.
@@ -15,15 +15,16 @@ const ALERT_LIFETIME_S: u32 = 24 * 3600;
 
 /// What all shards share.
 pub(crate) struct Bulletins {
-    operator: OperatorKey,
     /// By thread, as an app whose clock proves slow signs its alert again.
     ids: RwLock<BTreeMap<Thread, MessageId>>,
-    latest_plan: RwLock<Arc<Plan>>,
+    /// By county.
+    latest_plans: Vec<RwLock<Arc<Plan>>>,
 }
 
 impl Bulletins {
-    pub fn new(operator: OperatorKey, plan: Arc<Plan>) -> Self {
-        Self { operator, ids: RwLock::default(), latest_plan: plan.into() }
+    pub fn new(division: &Division) -> Self {
+        let latest_plans = division.parts.iter().map(|part| Arc::clone(&part.plan).into()).collect();
+        Self { ids: RwLock::default(), latest_plans }
     }
 
     pub fn issue(
@@ -46,16 +47,17 @@ impl Bulletins {
         Some(What::Alerted { id, resident, digest })
     }
 
-    /// Signs the next plan, as the operator would.
-    pub fn sign_plan(&self, revoked: &[NodeId]) -> Bytes {
-        let mut latest = self.latest_plan.write().unwrap_or_else(PoisonError::into_inner);
+    /// Signs a county's next plan, as its operator would. Of the nodes, it revokes those that it has.
+    pub fn sign_plan(&self, division: &Division, part: usize, revoked: &[NodeId]) -> Bytes {
+        let Part { operator, nodes, .. } = &division.parts[part];
+        let mut latest = self.latest_plans[part].write().unwrap_or_else(PoisonError::into_inner);
         let mut region = latest.region.clone();
-        revoked.iter().for_each(|node| region.nodes[node.index()].revoked = true);
+        region.nodes.iter_mut().zip(nodes).for_each(|(node, whole)| node.revoked |= revoked.contains(whole));
         let keys = region.node_ids().map(|node| latest.key(node).copied()).collect();
         let mut plan = Plan::new(region, keys);
         plan.serial = latest.serial + 1;
-        self.operator.entrust(&mut plan);
+        operator.entrust(&mut plan);
         *latest = Arc::new(plan);
-        self.operator.sign(&latest).into()
+        operator.sign(&latest).into()
     }
 }

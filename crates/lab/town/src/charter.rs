@@ -1,20 +1,22 @@
-//! The plan of a run, which its nodes and apps share.
+//! The plans of a run, which its nodes and apps share.
+
+use std::sync::Arc;
 
 use harbor_client::Identity;
-use harbor_region::{Alerter, Desk, NodeKeys, OperatorKey, Plan};
+use harbor_region::{Alerter, Desk, Division, OperatorKey};
 use harbor_scenario::{ResidentId, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::founding;
 
-/// Who signs the plan of a run whose apps have this seed.
+/// Who signs the plan of a run whose apps have this seed, or that of its first county.
 pub fn operator(seed: u64) -> OperatorKey {
     OperatorKey::new(ChaCha8Rng::seed_from_u64(seed.rotate_left(32) ^ 1).random())
 }
 
-/// It lists the scenario's desks, as alerters too, with the keys that [`crate::Town::found`] gives them for `seed`.
-pub fn lab_plan(scenario: &Scenario, seed: u64, nodes_seed: u64) -> (Plan, Vec<NodeKeys>) {
+/// They list the scenario's desks, as alerters too, with the keys that [`crate::Town::found`] gives them for `seed`.
+pub fn lab_plans(scenario: &Scenario, seed: u64, nodes_seed: u64) -> Division {
     let mut region = scenario.region.in_lab();
     if !scenario.desks.is_empty() {
         let secrets = founding::secrets(scenario, &mut ChaCha8Rng::seed_from_u64(seed));
@@ -28,10 +30,12 @@ pub fn lab_plan(scenario: &Scenario, seed: u64, nodes_seed: u64) -> (Plan, Vec<N
         // Of colleagues, nodes choose the first, and the region file's have no apps here.
         region.desks.splice(..0, desks);
     }
-    let (mut plan, keys) = Plan::with_seeded_keys(region, nodes_seed);
+    let mut division = Division::new(region, &scenario.counties, nodes_seed, |part| {
+        operator(seed.wrapping_add(part as u64))
+    });
     // The desks of a region file have no apps here, so nobody could answer them.
-    if !scenario.desks.is_empty() {
-        operator(seed).entrust(&mut plan);
+    for part in division.parts.iter_mut().filter(|_| !scenario.desks.is_empty()) {
+        part.operator.entrust(Arc::make_mut(&mut part.plan));
     }
-    (plan, keys)
+    division
 }

@@ -13,7 +13,7 @@ use crate::note::Sight;
 const LINGER: Duration = Duration::from_secs(10);
 
 /// A run stops at `end`, or 10 s after only `end` is left and every send is settled, every call answered and every
-/// alert shown to all.
+/// alert shown to all in its county.
 pub struct Ending {
     end: Instant,
     unsettled: u64,
@@ -28,8 +28,7 @@ impl Ending {
     pub fn new(outline: &Outline, zero: Instant) -> Self {
         // Nobody reports when a plan has reached every node, so a run with one goes on to its end.
         let latest = zero + if outline.plans > 0 { outline.end } else { outline.last_step };
-        let (alerted, all_alerted) =
-            (outline.alerts.iter().cloned().collect(), outline.alerts.len() * outline.residents);
+        let (alerted, all_alerted) = (outline.alerts.iter().cloned().collect(), outline.alert_readers);
         Self { end: zero + outline.end, unsettled: outline.sends, alerted, all_alerted, latest }
     }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use harbor_bundle::Instant;
 use harbor_client::{Client, Error, Identity, MemoryStorage, acquaint, enrol};
-use harbor_region::Plan;
+use harbor_region::{Division, Plan};
 use harbor_scenario::{ResidentId, Scenario};
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
@@ -22,31 +22,45 @@ pub(crate) fn secrets(scenario: &Scenario, rng: &mut impl Rng) -> Vec<[[u8; 32];
 
 pub(crate) fn clients(
     scenario: &Scenario,
-    plan: &Arc<Plan>,
+    division: &Division,
     rng: &mut impl Rng,
     now: Instant,
 ) -> Result<Vec<Client>, Error> {
     let secrets = secrets(scenario, rng);
     let rounds = rounds(scenario, rng);
     let second_seeds: Vec<_> = secrets.iter().map(|[_, first]| first.map(|byte| !byte)).collect();
+    let seat = |who: ResidentId| division.seat(scenario.residents[who.index()].home);
+    let plan = |who| &division.parts[seat(who).part].plan;
     WORKERS.install(|| {
         let opened = scenario.residents.par_iter().zip(secrets).map(|(resident, [secret, seed])| {
-            Client::open(Identity::new(secret, resident.home), MemoryStorage::default(), seed, now)
-                .map(Mutex::new)
+            Client::open(
+                Identity::new(secret, division.seat(resident.home).id),
+                MemoryStorage::default(),
+                seed,
+                now,
+            )
+            .map(Mutex::new)
         });
         let clients: Vec<_> = opened.collect::<Result<_, _>>()?;
         let lock = |who: ResidentId| clients[who.index()].lock().unwrap_or_else(PoisonError::into_inner);
+
+        let everyone = || (0..clients.len() as u32).into_par_iter().map(ResidentId);
+        everyone().try_for_each(|who| lock(who).set_plan(now, Arc::clone(plan(who))))?;
         for round in rounds {
             round.into_par_iter().try_for_each(|(a, b)| acquaint(&mut lock(a), &mut lock(b), now))?;
         }
-        let everyone = || (0..clients.len() as u32).into_par_iter().map(ResidentId);
-        everyone().try_for_each(|who| lock(who).set_plan(now, Arc::clone(plan)))?;
         if !scenario.desks.is_empty() {
             everyone().try_for_each(|who| {
                 lock(who).set_caller_name(now, &scenario.residents[who.index()].name)?;
                 lock(who).drive(now)
             })?;
-            let desks = |but| scenario.desks.iter().filter(move |&&desk| desk != but).map(|&desk| lock(desk));
+            let desks = |but| {
+                scenario
+                    .desks
+                    .iter()
+                    .filter(move |&&desk| desk != but && seat(desk).part == seat(but).part)
+                    .map(|&desk| lock(desk))
+            };
             // A desk's turn comes apart, as two that enrolled with each other at once would wait for ever.
             let apart = FxHashSet::from_iter(scenario.newcomers.iter().chain(&scenario.desks));
             everyone()
@@ -57,7 +71,8 @@ pub(crate) fn clients(
         }
         let stopped =
             clients.into_par_iter().map(|it| it.into_inner().unwrap_or_else(PoisonError::into_inner));
-        stopped.zip(second_seeds).map(|(client, seed)| restarted(client, plan, seed, now)).collect()
+        let restart = |(who, (client, seed))| restarted(client, plan(ResidentId(who as u32)), seed, now);
+        stopped.zip(second_seeds).enumerate().map(restart).collect()
     })
 }
 

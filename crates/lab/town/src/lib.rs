@@ -22,7 +22,7 @@ mod town;
 
 use std::sync::LazyLock;
 
-pub use charter::{lab_plan, operator};
+pub use charter::{lab_plans, operator};
 pub use devices::{ClockStep, Devices};
 pub use ending::Ending;
 pub use harbor_client::Error;

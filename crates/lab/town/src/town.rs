@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Instant, ResidentKey};
 use harbor_client::{
     CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, MessageId as Label, Stats,
 };
-use harbor_region::{NodeId, Plan};
+use harbor_region::{Division, NodeId};
 use harbor_scenario::{MessageId, Place, Reason, ResidentId, Scenario, What};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +28,7 @@ const FIRST_LISTED_LABEL: u64 = 1 << 63;
 
 /// Everyone's contact card.
 struct Directory {
+    /// With their homes on the whole map.
     cards: Vec<Card>,
     /// Only where there are desks, whom a call tells its caller's name.
     names: Vec<String>,
@@ -74,7 +75,7 @@ struct Link {
 pub struct Town {
     shards: usize,
     directory: Arc<Directory>,
-    plan: Arc<Plan>,
+    division: Arc<Division>,
     apps: Vec<App>,
     /// By node.
     links: Vec<Link>,
@@ -106,16 +107,20 @@ impl Town {
     /// Makes every app, with keys from the seed, on all cores. Resident `i` is in shard `i % shards`.
     pub fn found(
         scenario: &Scenario,
-        plan: &Arc<Plan>,
+        division: &Arc<Division>,
         seed: u64,
         shards: usize,
         now: Instant,
     ) -> Result<Vec<Self>, Error> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let clients = founding::clients(scenario, plan, &mut rng, now)?;
-        let cards: Vec<_> = clients.iter().map(Client::card).collect();
+        let clients = founding::clients(scenario, division, &mut rng, now)?;
+        let cards: Vec<_> = clients
+            .iter()
+            .zip(&scenario.residents)
+            .map(|(client, who)| Card { home: who.home, ..client.card() })
+            .collect();
         let by_key = cards.iter().map(|card| card.key).zip((0..).map(ResidentId)).collect();
-        let bulletins = Bulletins::new(crate::operator(seed), Arc::clone(plan));
+        let bulletins = Bulletins::new(division);
         let named = scenario.residents.iter().filter(|_| !scenario.desks.is_empty());
         let names = named.map(|who| who.name.clone()).collect();
         let newcomers = FxHashSet::from_iter(&scenario.newcomers);
@@ -130,7 +135,7 @@ impl Town {
         let empty = |_| Self {
             shards,
             directory: Arc::clone(&directory),
-            plan: Arc::clone(plan),
+            division: Arc::clone(division),
             apps: Vec::with_capacity(clients.len().div_ceil(shards)),
             links: vec![Link::default(); scenario.region.nodes.len()],
             slots: FxHashMap::default(),
@@ -200,9 +205,9 @@ impl Town {
         (!self.recalled.contains(&label)).then(|| (self.id(label), bundle))
     }
 
-    /// As it was when the run began.
-    pub fn plan(&self) -> &Arc<Plan> {
-        &self.plan
+    /// The plans as they were when the run began.
+    pub fn division(&self) -> &Division {
+        &self.division
     }
 
     /// Whether any app is at this node, and so wants a connection to it.
@@ -243,17 +248,16 @@ impl Town {
         }
         match user_action.task {
             Task::Send { id, to, body, lifetime } => {
-                let draft =
-                    Draft { id: self.label(id), to: self.directory.cards[to.index()], body, lifetime };
+                let card = self.directory.cards[to.index()];
+                let to = Card { home: self.division.seen_from(self.county_of(app), card.home), ..card };
+                let draft = Draft { id: self.label(id), to, body, lifetime };
                 self.unsettled.insert(draft.id, app);
                 self.touch(app).send(own, draft)?;
             }
             Task::Call { id, words } => {
                 let (id, who) = (self.label(id), user_action.resident);
-                let near = self
-                    .plan
-                    .region
-                    .node(self.apps[app].at.unwrap_or(self.directory.cards[who.index()].home));
+                let near = self.apps[app].at.unwrap_or(self.directory.cards[who.index()].home);
+                let near = self.division.part_of(near).plan.region.node(self.division.seat(near).id);
                 let draft = calls::draft(id, words, (who, &self.directory.names[who.index()]), near);
                 self.unsettled.insert(id, app);
                 self.touch(app).call(own, draft)?;
@@ -272,7 +276,8 @@ impl Town {
                 Arc::clone(&self.directory).bulletins.issue(own, self.touch(app), notice)?
             }
             Task::Publish(revoke) => {
-                self.published.insert(app, self.directory.bulletins.sign_plan(&revoke));
+                let signed = self.directory.bulletins.sign_plan(&self.division, self.county_of(app), &revoke);
+                self.published.insert(app, signed);
                 self.offer_plan(app);
             }
             Task::Restart => self.restart(app, None)?,
@@ -314,6 +319,11 @@ impl Town {
     /// The counters of all apps, over all their restarts.
     pub fn stats(&self) -> Stats {
         self.apps.iter().map(|app| app.client.stats()).chain([&self.earlier_stats]).sum()
+    }
+
+    /// Where its resident lives, as an index into the division's parts.
+    fn county_of(&self, app: usize) -> usize {
+        self.division.seat(self.directory.cards[self.apps[app].resident.index()].home).part
     }
 
     /// The app's client, to give it an input.
@@ -400,7 +410,8 @@ impl Town {
         self.apps.push(taken);
         self.apps.swap(app, last);
         let own = self.own_time(app);
-        self.apps[app].client.set_plan(own, Arc::clone(&self.plan))?;
+        let plan = Arc::clone(&self.division.parts[self.county_of(app)].plan);
+        self.apps[app].client.set_plan(own, plan)?;
         let client = self.touch(app);
         if is_told {
             client.restored_from_backup(own)?;

@@ -7,7 +7,7 @@ use crate::valley::play_within;
 
 fn leaves_nothing_unshown(story: Story) {
     let variant =
-        Variant { map: Map::Grid, seed: 1, nodes: Some(50), residents: Some(300), is_control: false };
+        Variant { map: Map::Grid, seed: 1, nodes: Some(50), residents: Some(300), ..Variant::default() };
     let mut scenario = story.generate_as(variant).expect("a county");
     scenario.region.equip(ModemKind::Sx1262);
     let report =

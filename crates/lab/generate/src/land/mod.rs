@@ -51,6 +51,14 @@ pub fn borders(places: &[[f64; 2]]) -> Vec<[usize; 2]> {
     (0..places.len()).flat_map(|a| (a + 1..places.len()).map(move |b| [a, b])).filter(is_border).collect()
 }
 
+/// For each node, its county. Each has a run of districts, which begin at their relays. The error is the most that there can be.
+pub fn counties(region: &Region, count: usize) -> Result<Vec<String>, usize> {
+    let relays = Vec::from_iter(region.node_ids().filter(|&node| region.node(node).kind == NodeKind::Relay));
+    let district = |node| relays.partition_point(|&relay| relay <= node).saturating_sub(1);
+    let names = region.node_ids().map(|node| format!("county-{:02}", district(node) * count / relays.len()));
+    (1..=relays.len()).contains(&count).then(|| names.collect()).ok_or(relays.len())
+}
+
 impl Land {
     pub fn empty() -> Self {
         Self { region: Region::default(), districts: Vec::new(), outlying_share: 0.03 }

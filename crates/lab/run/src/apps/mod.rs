@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 
 use anyhow::Context;
 use harbor_bundle::Instant;
-use harbor_region::{NodeId, Plan};
+use harbor_region::NodeId;
 use harbor_scenario::{HistoryWriter, Outline};
 use harbor_town::{Town, UserAction};
 use tokio::sync::mpsc;
@@ -36,7 +36,7 @@ impl Apps {
     pub fn start(
         clock: Clock,
         towns: Vec<Town>,
-        plan: &Arc<Plan>,
+
         locations: &[Location],
         controls: &Controls,
     ) -> anyhow::Result<Self> {
@@ -51,7 +51,7 @@ impl Apps {
         for town in towns {
             let shard = Shard {
                 clock,
-                plan: plan.clone(),
+
                 unvisited: (0..).map(NodeId).zip(locations.iter().cloned()).collect(),
                 writers: vec![None; locations.len()],
                 notebook: apps.notebook.clone(),

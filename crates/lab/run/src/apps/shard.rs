@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use harbor_bundle::app::{Packet, ToNode};
-use harbor_region::{NodeId, Plan};
+use harbor_region::NodeId;
 use harbor_town::{Error, Town, UserAction};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -19,7 +19,7 @@ const INPUTS_A_BATCH: usize = 64;
 pub(super) struct Shard {
     pub clock: Clock,
     pub town: Town,
-    pub plan: Arc<Plan>,
+
     /// The nodes to which no app of this shard has yet wanted a connection.
     pub unvisited: Vec<(NodeId, Location)>,
     /// By node.
@@ -56,7 +56,8 @@ impl Shard {
 
     fn connect(&mut self, traffic: &UnboundedSender<Traffic>) {
         for (node, location) in self.unvisited.extract_if(.., |(node, _)| self.town.has_apps_at(*node)) {
-            tokio::spawn(connection::keep_open(node, location, self.plan.clone(), traffic.clone()));
+            let plan = self.town.division().part_of(node).plan.clone();
+            tokio::spawn(connection::keep_open(node, location, plan, traffic.clone()));
         }
     }
 

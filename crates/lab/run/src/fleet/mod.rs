@@ -14,7 +14,7 @@ use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_daemon::Config;
 use harbor_daemon::config::{Clock, Listen, Modem, Port};
-use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, Plan, Region};
+use harbor_region::{Division, KeyFile, NodeId, Part, Seat};
 use harbor_scenario::Action;
 use harbor_stack::Status;
 use rand::{RngExt, SeedableRng};
@@ -28,15 +28,12 @@ use crate::Options;
 use crate::layout::Layout;
 use crate::watch::{Controls, News, Watcher};
 
-const PLAN_FILE: &str = "region.plan";
-
 struct Member {
     orders: mpsc::UnboundedSender<Order>,
     status: watch::Receiver<Option<Arc<Status>>>,
 }
 
 pub(crate) struct Fleet {
-    pub plan: Arc<Plan>,
     members: BTreeMap<NodeId, Member>,
     rng: ChaCha8Rng,
     thread: JoinHandle<BTreeMap<NodeId, NodeRecord>>,
@@ -45,7 +42,7 @@ pub(crate) struct Fleet {
 impl Fleet {
     /// Writes every node's files. No node runs until it is started.
     pub fn create(
-        region: &Region,
+        division: &Division,
         options: &Options,
         layout: &Layout,
         keeps_disks: bool,
@@ -54,26 +51,31 @@ impl Fleet {
         controls: &Controls,
     ) -> anyhow::Result<Self> {
         let nodes = options.out.join("nodes");
-        let (plan, keys) = Plan::with_seeded_keys(region.clone(), options.seed);
         let rng = ChaCha8Rng::seed_from_u64(!options.seed);
-        let operator = harbor_town::operator(options.seed);
         fs::create_dir_all(&nodes)?;
-        fs::write(nodes.join(PLAN_FILE), operator.sign(&plan))?;
+        for (place, part) in division.parts.iter().enumerate() {
+            fs::write(nodes.join(plan_file(place)), part.signed())?;
+        }
 
         let (mut members, mut keepers) = (BTreeMap::new(), Vec::new());
-        for id in layout.nodes_here().filter(|&id| plan.key(id).is_some()) {
-            let name = region.node(id).name.clone();
-            let key = KeyFile { node: name.clone(), keys: keys[id.index()].clone(), operator: operator.id() };
+        for id in layout.nodes_here() {
+            let (Part { operator, plan, .. }, own_id) = (division.part_of(id), division.seat(id).id);
+            if plan.key(own_id).is_none() {
+                continue;
+            }
+            let (region, keys) = (&plan.region, division.keys[id.index()].clone());
+            let name = region.node(own_id).name.clone();
+            let key = KeyFile { node: name.clone(), keys, operator: operator.id() };
             let folder = Folder::create(&nodes, id, &key)?;
             if !keeps_disks {
-                folder.clear(region.channels.iter().filter(|channel| channel.members.contains(&id)))?;
+                folder.clear(region.channels.iter().filter(|channel| channel.members.contains(&own_id)))?;
             }
             let (orders, receiver) = mpsc::unbounded_channel();
             let keeper = Keeper {
                 id,
                 program: options.program.clone(),
                 folder,
-                config: configure(region, layout, id),
+                config: configure(division, layout, id),
                 location: locations[id.index()].clone(),
                 status: watch::Sender::new(None),
                 watcher: watcher.clone(),
@@ -97,7 +99,7 @@ impl Fleet {
         let thread = std::thread::Builder::new()
             .name("fleet".into())
             .spawn(move || runtime.block_on(keep_all).into_iter().flatten().collect())?;
-        Ok(Self { plan: plan.into(), members, rng, thread })
+        Ok(Self { members, rng, thread })
     }
 
     pub fn ids(&self) -> Vec<NodeId> {
@@ -150,20 +152,26 @@ impl Fleet {
     }
 }
 
+fn plan_file(county: usize) -> String {
+    if county == 0 { "region.plan".into() } else { format!("region-{county}.plan") }
+}
+
 /// Every link and modem leads to the emulator.
-fn configure(region: &Region, layout: &Layout, id: NodeId) -> Config {
-    let dialled = (0..).map(LinkId).zip(&region.links).filter(|(_, link)| link.a == id);
-    let modems = (0..).map(ChannelId).zip(&region.channels).filter_map(|(channel_id, channel)| {
+fn configure(division: &Division, layout: &Layout, node: NodeId) -> Config {
+    let (Seat { part, id }, Part { plan, links, channels, .. }) =
+        (division.seat(node), division.part_of(node));
+    let dialled = links.iter().copied().zip(&plan.region.links).filter(|(_, link)| link.a == id);
+    let modems = channels.iter().copied().zip(&plan.region.channels).filter_map(|(channel_id, channel)| {
         let member = channel.members.iter().position(|&member| member == id)?;
         let port = Port::Tcp(layout.modem(channel_id, member).to_string());
         Some((channel.name.clone(), Modem { port, dialect: None }))
     });
     Config {
         for_plan: None,
-        region: Path::new("..").join(PLAN_FILE),
+        region: Path::new("..").join(plan_file(part)),
         key: KEY_FILE.into(),
         data: DISK.into(),
-        listen: layout.nodes[id.index()].at,
+        listen: layout.nodes[node.index()].at,
         dial: dialled.map(|(link_id, link)| (link.name.clone(), layout.link(link_id).to_string())).collect(),
         foreign: Vec::new(),
         modem: modems.collect(),

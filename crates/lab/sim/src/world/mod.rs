@@ -7,7 +7,7 @@ use std::sync::Arc;
 use harbor_bundle::Instant;
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::{AirLog, Scenario, StartDisk, Summary};
-use harbor_stack::{AppConnection, Config, Input, Output};
+use harbor_stack::{AppConnection, Input, Output};
 use harbor_town::{Cue, Ending, Script, Tally, Town};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -70,20 +70,17 @@ impl<'a> World<'a> {
         let script = Script::new(scenario.timeline()?);
         let (region, mut rng) = (&scenario.region, ChaCha8Rng::seed_from_u64(options.seed));
         let apps_seed = rng.random();
-        let (plan, keys) = harbor_town::lab_plan(scenario, apps_seed, rng.random());
-        let plan = Arc::new(plan);
-        let mut town = Town::found(scenario, &plan, apps_seed, 1, unix_time(Instant::ZERO))?.remove(0);
+        let division = Arc::new(harbor_town::lab_plans(scenario, apps_seed, rng.random()));
+        let mut town = Town::found(scenario, &division, apps_seed, 1, unix_time(Instant::ZERO))?.remove(0);
         town.set_devices(options.devices.clone(), unix_time(ZERO))?;
-        let installed = Edition::new(harbor_town::operator(apps_seed).sign(&plan).into(), Arc::clone(&plan));
-        let host = |(id, keys)| {
-            let (plan, atlas) = (Arc::clone(&plan), Arc::clone(&installed.atlas));
-            let config = Config { plan, atlas, id, keys, seed: rng.random(), foreign_links: Vec::new() };
-            Host::new(config, installed.clone(), options)
-        };
-        let hosts: Vec<_> = region.node_ids().zip(keys).map(host).collect();
+        let installed =
+            Vec::from_iter(division.parts.iter().map(|it| Edition::new(it.signed().into(), it.plan.clone())));
+        let host = |node| Host::new(&division, node, &installed, rng.random(), options);
+        let hosts: Vec<_> = region.node_ids().map(host).collect();
+        let in_lab = region.in_lab();
         let link = |(link, id)| TcpLink::new(LinkId(id), link, rng.random());
         let links: Vec<_> = region.links.iter().zip(0..=u16::MAX).map(link).collect();
-        let channel = |id| Radios::new(&plan.region, ChannelId(id), options, rng.random());
+        let channel = |id| Radios::new(&in_lab, ChannelId(id), options, rng.random());
         let channels: Vec<_> = (0..region.channels.len() as u16).map(channel).collect();
 
         let until = options.until.map_or(outline.end, |until| until.min(outline.end));

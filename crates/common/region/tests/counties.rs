@@ -1,0 +1,64 @@
+//! Treaties in plans and region files, and a map that is dealt out among counties.
+
+#![allow(clippy::unwrap_used)]
+
+use harbor_region::{ChannelId, Division, LinkId, NodeId, OperatorKey, Plan, PlanError, Region, Survey};
+
+const MAP: &str = r#"
+node = [
+    { name = "quay", kind = "gateway", storage_mib = 1, county = "west" },
+    { name = "hall", kind = "gateway", storage_mib = 1, county = "mid", x_km = 5 },
+    { name = "mast", kind = "radio", storage_mib = 1, county = "west", x_km = 2 },
+    { name = "farm", kind = "gateway", storage_mib = 1, county = "east", x_km = 20 },
+]
+link = [{ name = "road", a = "hall", b = "farm", carrier = "fiber", rate_bps = 1000000 }]
+channel = [{ name = "bay", members = ["hall", "mast", "quay"], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 }]
+"#;
+
+fn division() -> Division {
+    let Survey { region, counties, .. } = Survey::parse(MAP).unwrap();
+    Division::new(region, &counties, 1, |part| OperatorKey::new([part as u8; 32]))
+}
+
+#[test]
+fn a_county_holds_its_own_nodes_those_at_its_borders_and_a_row_for_each_other() {
+    let division = division();
+    let [west, mid, east] = &division.parts[..] else { panic!("three counties") };
+    let region = &west.plan.region;
+    assert_eq!(Vec::from_iter(region.nodes.iter().map(|node| &node.name)), ["quay", "mast", "hall"]);
+    assert_eq!(Vec::from_iter(region.counties().iter().map(|row| &row.name)), ["mid", "east"]);
+    assert_eq!(region.channels[0].members, [2, 1, 0].map(NodeId));
+    assert_eq!((west.link(LinkId(0)), east.channel(ChannelId(0))), (None, None));
+    assert_eq!((west.plan.key(NodeId(2)), west.plan.peer_key(NodeId(2))), (None, mid.plan.key(NodeId(0))));
+    assert_eq!(region.refuge_of(NodeId(0)), [division.seen_from(0, NodeId(1))]);
+    assert_ne!(division.keys[0].gossip(), division.keys[1].gossip());
+}
+
+#[test]
+fn treaties_are_read_back_from_a_region_file_and_each_mistake_is_named() {
+    let division = division();
+    let region = &division.parts[1].plan.region;
+    let text = region.to_toml();
+    assert_eq!(&Region::parse(&text).unwrap(), region);
+    let [west, mid] = [0, 1].map(|part| division.parts[part].code().unwrap());
+    for (old, new, cause) in [
+        (format!("code = \"{west}\""), format!("code = \"{mid}\""), "two counties have the code"),
+        (format!("guest = \"{west}:"), format!("guest = \"{mid}:"), "this county's own code"),
+        (format!("guest = \"{west}:"), "guest = \"west:".into(), "a county's code and a node's number"),
+        ("sketch = \"".into(), "sketch = \"f".into(), "the sketch is damaged"),
+        ("a = \"hall\"".into(), "a = \"quay\"".into(), "both ends of the link"),
+    ] {
+        let error = Region::parse(&text.replace(&old, &new)).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+    let error = Survey::parse(&MAP.replace(", county = \"mid\"", "")).unwrap_err();
+    assert!(error.to_string().contains("\"county\" is missing"));
+}
+
+#[test]
+fn a_signed_plan_whose_guest_has_no_place_is_refused() {
+    let division = division();
+    let (mut plan, operator) = (Plan::clone(&division.parts[0].plan), &division.parts[0].operator);
+    plan.region.treaties.as_mut().unwrap().guests[0].node = NodeId(3);
+    assert_eq!(Plan::open(&operator.sign(&plan), &operator.id()).err(), Some(PlanError::Malformed));
+}
