@@ -76,7 +76,8 @@ impl ResidentKey {
     }
 }
 
-/// A resident's signed note of the node where their mail should go.
+/// A resident's signed note of the node where their mail should go. If that is in another county than their home, both
+/// have their full names, whoever holds the note.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub key: ResidentKey,
@@ -109,8 +110,13 @@ impl Whereabouts {
     }
 
     fn statement(home: NodeId, at: NodeId, stamp_ms: u64) -> Vec<u8> {
-        let context = b"harbor whereabouts 1";
-        [context, &home.number().to_be_bytes()[..], &at.number().to_be_bytes(), &stamp_ms.to_be_bytes()]
-            .concat()
+        [b"harbor whereabouts 1", &spell([home, at])[..], &stamp_ms.to_be_bytes()].concat()
     }
+}
+
+/// Two nodes as a signature covers them: their numbers, and if either has a county, both codes.
+pub(crate) fn spell(nodes: [NodeId; 2]) -> Vec<u8> {
+    let codes = nodes.map(|node| node.county().map_or(0, |code| code.0.get()));
+    let words = nodes.map(NodeId::number).into_iter().chain(codes.into_iter().filter(|_| codes != [0; 2]));
+    words.flat_map(u16::to_be_bytes).collect()
 }

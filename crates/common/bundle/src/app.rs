@@ -293,17 +293,19 @@ pub struct Challenge {
 }
 
 impl Challenge {
+    /// At a node of another county, the home too must have its full name. So no county can pass another's challenge
+    /// off as its own.
     pub fn prove(&self, key: &SigningKey, home: NodeId) -> Signature {
         Signature::sign(key, &self.statement(home))
     }
 
+    /// For a visitor from another county, the node must have its full name.
     pub fn is_met_by(&self, attach: &Attach) -> bool {
         attach.key.signed(&self.statement(attach.home), attach.proof)
     }
 
     fn statement(&self, home: NodeId) -> Vec<u8> {
-        [b"harbor attach 1", &self.node.number().to_be_bytes()[..], &home.number().to_be_bytes(), &self.nonce]
-            .concat()
+        [b"harbor attach 1", &crate::address::spell([self.node, home])[..], &self.nonce].concat()
     }
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 
-use crate::OperatorId;
+use crate::{OperatorId, Plan};
 
 /// Tells apart the counties that carry each other's mail. Each states its own in its plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,6 +24,13 @@ impl CountyCode {
     }
 }
 
+impl Plan {
+    /// Its county's code, which with no treaty is the one that it would have.
+    pub fn code(&self) -> Option<CountyCode> {
+        self.region.code().or_else(|| self.succession.founder().as_ref().map(CountyCode::of))
+    }
+}
+
 impl fmt::Display for CountyCode {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:04x}", self.0)
@@ -38,6 +45,11 @@ impl NodeId {
 
     pub const fn numbered(number: u16) -> Self {
         Self(number as u32)
+    }
+
+    /// `county` is a code, or zero for the holder's own.
+    pub const fn from_parts(county: u16, number: u16) -> Self {
+        Self((county as u32) << u16::BITS | number as u32)
     }
 
     /// That of a node abroad lies beyond any region.

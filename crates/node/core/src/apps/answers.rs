@@ -12,7 +12,7 @@ use harbor_store::{Disk, Key};
 
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Place, Role};
-use crate::whereabouts::is_batch;
+use crate::whereabouts::tells_of_moves;
 
 /// About as many as fill a frame.
 const MOST_AT_ONCE: usize = 6;
@@ -48,7 +48,10 @@ impl Answers {
             {
                 let patience = match entry.role {
                     Role::Note
-                        if cx.custody.bundle(cx.now, key).is_some_and(|it| is_batch(&it.envelope.sealed)) =>
+                        if cx
+                            .custody
+                            .bundle(cx.now, key)
+                            .is_some_and(|it| tells_of_moves(&it.envelope.sealed)) =>
                     {
                         MOVE_OVERDUE
                     }

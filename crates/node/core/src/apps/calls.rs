@@ -113,7 +113,9 @@ impl Apps {
 
     pub(super) fn review_calls<D: Disk>(&mut self, cx: &mut Context<D>) {
         for (key, print) in std::mem::take(&mut cx.custody.watched.calls) {
-            cx.custody.index.get(key).inspect(|entry| self.calls.note(cx.now, key, entry.fingerprint, print));
+            // No desk of ours could open a call for another county's.
+            let ours = cx.custody.index.get(key).filter(|entry| !entry.to.home.is_abroad());
+            ours.inspect(|entry| self.calls.note(cx.now, key, entry.fingerprint, print));
         }
         while let Some(&(_, key)) = self.calls.looks.first().filter(|(at, _)| *at <= cx.now) {
             self.calls.looks.pop_first();

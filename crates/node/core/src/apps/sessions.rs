@@ -17,7 +17,7 @@ use super::delivery::Window;
 use crate::AppConnection;
 use crate::context::Context;
 use crate::custody::{Ack, Custody, Sender};
-use crate::whereabouts::{Directory, Whereabouts};
+use crate::whereabouts::{Directory, Whereabouts, abroad};
 
 /// More than a whole region's residents.
 const MAX_SESSIONS: usize = 1 << 17;
@@ -44,7 +44,7 @@ pub struct Session {
     pub since: Instant,
     /// The number of the challenge that it met.
     challenge: u64,
-    /// The node that they have just left.
+    /// The node that they have just left, unless that is abroad, where its loss would go unheard.
     pub came_from: Option<NodeId>,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
@@ -87,8 +87,13 @@ impl Apps {
         app: AppId,
         attach: &Attach,
     ) {
-        let met = self.sessions.challenged.remove(&app).filter(|(challenge, _)| challenge.is_met_by(attach));
+        let node = if attach.home.is_abroad() { abroad::full_name(cx, cx.me) } else { cx.me };
+        let is_met = |&(challenge, _): &_| Challenge { node, ..challenge }.is_met_by(attach);
+        let met = self.sessions.challenged.remove(&app).filter(is_met);
         let Some((_, challenge)) = met else { return self.turn_away(cx, app, "bad_attach_proof") };
+        if attach.home.county().is_some_and(|code| cx.routes.graph().plan().region.county(code).is_none()) {
+            return self.turn_away(cx, app, "no_treaty");
+        }
         if self.sessions.len() >= MAX_SESSIONS {
             return self.turn_away(cx, app, "too_many_apps");
         }
@@ -112,7 +117,9 @@ impl Apps {
             mailbox: attach.key.mailbox(attach.home),
             since: cx.now,
             challenge,
-            came_from: has_just_moved.then(|| attach.previous.unwrap_or(attach.home)),
+            came_from: has_just_moved
+                .then(|| attach.previous.unwrap_or(attach.home))
+                .filter(|node| !node.is_abroad()),
             resubmitted: FxHashSet::default(),
             leaves: Leaves::default(),
             window: Window::default(),

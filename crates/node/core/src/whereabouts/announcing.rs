@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, Kind, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::Disk;
 
+use super::abroad::{CROWDED_PROOFS_V1, MOST_PROOFS, encode_proofs, encode_roll};
 use super::batches::{CROWDED_V2, bundle, encode, post};
 use super::crowds::CROWD_TIME;
 use super::inquiries::informant;
@@ -94,6 +96,13 @@ struct Entrusted {
     ids: Vec<Sender>,
 }
 
+/// A visitor's refuge hears of her before it is needed, unless her proof would have to take the air for that.
+fn cheap_refuge<D>(cx: &mut Context<D>, home: NodeId) -> Option<NodeId> {
+    let gateways = home.is_abroad().then(|| cx.routes.graph().plan().region.refuge_of(home))?;
+    let first = gateways.into_iter().find(|&node| cx.routes.has_route(cx.now, node))?;
+    (!first.is_abroad() || cx.routes.outlook(cx.now, first) == Outlook::Fast).then_some(first)
+}
+
 impl Announcements {
     pub fn new(now: Instant) -> Self {
         Self {
@@ -117,12 +126,18 @@ impl Announcements {
         urgent.or((!self.unsent.is_empty()).then_some(self.next_batch)).into_iter().chain(watch).min()
     }
 
-    pub(super) fn add<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId, previous: Option<NodeId>) {
-        self.add_for(cx, Rank::News, (home, Hearer::Keeper), id);
+    pub(super) fn add<D>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId, previous: Option<NodeId>) {
+        self.tell_keeper(cx, id, home);
         let informant = informant(cx, home).filter(|_| !cx.directory.coverage.covers(id));
-        for node in previous.into_iter().chain(informant).filter(|&node| node != home) {
+        for node in
+            previous.into_iter().chain(informant).chain(cheap_refuge(cx, home)).filter(|&node| node != home)
+        {
             self.add_for(cx, Rank::News, (home, Hearer::Other(node)), id);
         }
+    }
+
+    pub(super) fn tell_keeper<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId) {
+        self.add_for(cx, Rank::News, (home, Hearer::Keeper), id);
     }
 
     /// Asks a visitor's keeper for any later note than the one known here, as word of their move may have been lost.
@@ -153,6 +168,8 @@ impl Announcements {
             self.review_entrusted(cx);
         }
         for (home, id, is_news) in self.refreshes.poll(cx, self.unsent.is_empty()) {
+            // A keeper abroad says whose proofs it lacks, so a border's flap costs only a roll.
+            let is_news = is_news && !cx.routes.keeper(cx.now, home).is_some_and(NodeId::is_abroad);
             is_news.then(|| self.warned.remove(&(home, Hearer::Keeper)));
             self.add_for(cx, if is_news { Rank::News } else { Rank::Refresh }, (home, Hearer::Keeper), id);
         }
@@ -204,9 +221,16 @@ impl Announcements {
         self.entrusted.extend((!ids.is_empty()).then_some(Entrusted { at: cx.now, target, audience, ids }));
         let waiting =
             self.unsent.range(next..=last).chain(self.unsent.range(first..next)).map(|&(.., id)| id);
-        let mut ids: Vec<_> = waiting.clone().take(Kind::SEALING_BYTES / 9).collect();
+        let needs_proofs = target.is_abroad() && rank == Rank::News;
+        let most = if needs_proofs { MOST_PROOFS } else { Kind::SEALING_BYTES / 9 };
+        let mut ids: Vec<_> = waiting.clone().take(most).collect();
         let sealed = loop {
-            match encode(cx.me, cx.directory, &ids) {
+            let sealed = match target.is_abroad() {
+                true if needs_proofs => break encode_proofs(cx, cx.me, &ids),
+                true => encode_roll(cx, &ids),
+                false => encode(cx.me, cx.directory, &ids),
+            };
+            match sealed {
                 Some(sealed) if sealed.len() > Kind::SEALING_BYTES => _ = ids.pop(),
                 sealed => break sealed,
             }
@@ -217,7 +241,7 @@ impl Announcements {
             let is_prompt =
                 is_reached || is_urgent && !has_more && self.urgent_lead(cx.now) < URGENT_LEADS[0];
             if rank == Rank::News && !is_prompt {
-                sealed[0] = CROWDED_V2;
+                sealed[0] = if needs_proofs { CROWDED_PROOFS_V1 } else { CROWDED_V2 };
             }
             let sealed_bytes = sealed.len() as u32 + OVERHEAD_BYTES;
             let toll = cx.routes.toll(cx.now, Journey { target, lane: Lane::Text, sealed_bytes });

@@ -8,7 +8,7 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::directory::Resident;
-use super::{Directory, Note, WORD_LIFE, Whereabouts, crowds, gossip};
+use super::{Directory, Note, WORD_LIFE, Whereabouts, abroad, crowds, gossip};
 use crate::context::Context;
 use crate::custody::{Course, Sender, Stage};
 use crate::mirror::ties::VOUCH_V1;
@@ -25,9 +25,13 @@ pub const CROWDED_V2: u8 = 16;
 const SURE_TO_FIT: usize = (Kind::SEALING_BYTES - 5) / 18;
 
 /// The shelter, and each resident with their stamp, less the one before. About 11 bytes a resident.
-type Batch = (NodeId, Vec<([u8; 8], u64)>);
+pub(super) type Batch = (NodeId, Vec<([u8; 8], u64)>);
 
-pub fn is_batch(sealed: &[u8]) -> bool {
+pub fn tells_of_moves(sealed: &[u8]) -> bool {
+    is_batch(sealed) || abroad::are_proofs(sealed)
+}
+
+fn is_batch(sealed: &[u8]) -> bool {
     matches!(sealed.first(), Some(&(BATCH_V2 | CROWDED_V2)))
 }
 
@@ -51,15 +55,26 @@ pub(super) fn is_staying<D>(cx: &Context<D>, resident: &Resident) -> bool {
     resident.place(cx.me) == cx.me && (resident.app.is_some() || cx.now - resident.heard_of < WORD_LIFE)
 }
 
-/// The batch of those who are at this place. `None` if none is.
 pub(super) fn encode(place: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8>> {
+    postcard::to_extend(&gather(place, directory, ids)?, vec![BATCH_V2]).ok()
+}
+
+/// Each resident of a batch, with their whole stamp.
+pub(super) fn stamps(notes: &[([u8; 8], u64)]) -> impl Iterator<Item = (Sender, u64)> {
+    notes.iter().scan(0_u64, |stamp_ms, &(id, step_ms)| {
+        *stamp_ms = stamp_ms.saturating_add(step_ms);
+        Some((Sender(id), *stamp_ms))
+    })
+}
+
+/// The batch of those who are at this place. `None` if none is.
+pub(super) fn gather(place: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Batch> {
     let note_of = |id| directory.get(id)?.note.as_ref().filter(|note| note.at == place);
     let mut notes: Vec<_> = ids.iter().filter_map(|&id| Some((id.0, note_of(id)?.stamp_ms))).collect();
     notes.sort_by_key(|&(_, stamp_ms)| stamp_ms);
     let mut before = 0;
     notes.iter_mut().for_each(|(_, stamp_ms)| *stamp_ms -= std::mem::replace(&mut before, *stamp_ms));
-    let batch: Batch = (place, Some(notes).filter(|notes| !notes.is_empty())?);
-    postcard::to_extend(&batch, vec![BATCH_V2]).ok()
+    (!notes.is_empty()).then_some((place, notes))
 }
 
 impl Whereabouts {
@@ -68,7 +83,7 @@ impl Whereabouts {
     pub fn notes_by_hand<D>(cx: &Context<D>) -> Vec<Bundle> {
         let mut visitors = BTreeMap::<_, Vec<_>>::new();
         for (&id, resident) in cx.directory.after(None) {
-            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) {
+            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) && !resident.home.is_abroad() {
                 visitors.entry(resident.home).or_default().push(id);
             }
         }
@@ -94,8 +109,12 @@ impl Whereabouts {
         }
         gone.retain(|&place, _| place != shelter && shelter != cx.me);
         for (place, ids) in gone {
-            for ids in ids.chunks(SURE_TO_FIT) {
-                if let Some(sealed) = encode(place, cx.directory, ids) {
+            for ids in ids.chunks(if shelter.is_abroad() { abroad::MOST_PROOFS } else { SURE_TO_FIT }) {
+                let sealed = match shelter.is_abroad() {
+                    true => abroad::encode_proofs(cx, place, ids),
+                    false => encode(place, cx.directory, ids),
+                };
+                if let Some(sealed) = sealed {
                     post(cx, bundle(Mailbox { home, hint: 1 }, shelter, sealed));
                 }
             }
@@ -121,6 +140,13 @@ impl Whereabouts {
                 cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
+            _ if super::crosses_borders(&envelope.sealed)
+                && self.open_from_abroad(cx, envelope).is_some() =>
+            {
+                if !abroad::are_proofs(&envelope.sealed) {
+                    return false;
+                }
+            }
             _ => cx.tally.drop("malformed_note"),
         }
         envelope.to.hint == 0 && envelope.to.home != cx.me
@@ -153,12 +179,11 @@ impl Whereabouts {
             cx.tally.drop("malformed_note");
             return None;
         };
-        let (mut stamp_ms, mut has_news) = (0_u64, false);
-        for &(id, step_ms) in &notes {
-            stamp_ms = stamp_ms.saturating_add(step_ms);
-            has_news |= (!is_gossip || gossip::is_wanted(cx, Sender(id)))
-                && self.learn(cx, Sender(id), home, Note { at, stamp_ms, signed: None })
-                && cx.directory.coverage.covers(Sender(id));
+        let mut has_news = false;
+        for (id, stamp_ms) in stamps(&notes) {
+            has_news |= (!is_gossip || gossip::is_wanted(cx, id))
+                && self.learn(cx, id, home, Note { at, stamp_ms, signed: None })
+                && cx.directory.coverage.covers(id);
         }
         if form == CROWDED_V2 {
             crowds::note(cx, home, at, notes.iter().map(|&(id, _)| Sender(id)));

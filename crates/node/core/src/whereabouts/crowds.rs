@@ -35,7 +35,7 @@ pub(super) fn note<D>(
     shelter: NodeId,
     mut named: impl Iterator<Item = Sender>,
 ) {
-    let is_concerned = cx.routes.graph().plan().heirs(home).contains(&cx.me)
+    let is_concerned = super::is_heir(cx, home)
         || named.any(|id| cx.directory.get(id).is_some_and(|known| known.since.is_some()));
     if !is_concerned || shelter == cx.me {
         return;

@@ -116,7 +116,7 @@ fn other_windows<D>(cx: &mut Context<D>, target: NodeId) -> Vec<NodeId> {
             && has_window(cx, journey, far) == Some(true)
     });
     let plan = graph.plan();
-    ends.sort_by_key(|&(near, far)| (plan.island_of(far) != plan.island_of(target), near));
+    ends.sort_by_key(|&(near, far)| (!plan.islands()[plan.island_of(far).index()].contains(&target), near));
     ends.dedup_by_key(|&mut (near, _)| near);
     ends.into_iter().map(|(near, _)| near).take(MOST_WINDOWS).collect()
 }

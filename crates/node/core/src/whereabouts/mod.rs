@@ -3,8 +3,9 @@
 //! The `directory` holds the residents who have attached here, and the latest note of each one who has moved. Notes within the
 //! `coverage` reach every node by `gossip` over IP links. Any other way they go by `announcing`, in `batches`, only to the node
 //! last visited and the *keeper* of their resident's mail: the home, or its first standing heir. Those hear of `crowds` whose
-//! news is late. The `register` tells the heirs, and other nodes make `inquiries`.
+//! news is late. The `register` tells the heirs, and other nodes make `inquiries`. Those that go `abroad` keep their signatures.
 
+pub mod abroad;
 pub mod addressing;
 mod announcing;
 mod batches;
@@ -29,8 +30,9 @@ use serde::{Deserialize, Serialize};
 use crate::apps::AppId;
 use crate::context::Context;
 use crate::custody::Sender;
+pub use abroad::crosses_borders;
 use announcing::Announcements;
-pub use batches::{DESK_NOTE_V1, is_batch};
+pub use batches::{DESK_NOTE_V1, tells_of_moves};
 use directory::Resident;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;
@@ -54,6 +56,12 @@ impl From<Signed> for Note {
     fn from(signed: Signed) -> Self {
         Self { at: signed.at, stamp_ms: signed.stamp_ms, signed: Some(Box::new(signed)) }
     }
+}
+
+/// Whether the plan names this node to stand in for that home, in its own county or as its refuge.
+fn is_heir<D>(cx: &Context<D>, home: NodeId) -> bool {
+    let plan = cx.routes.graph().plan();
+    plan.heirs(home).contains(&cx.me) || home.is_abroad() && plan.region.refuge_of(home).contains(&cx.me)
 }
 
 pub struct Whereabouts {
@@ -105,7 +113,8 @@ impl Whereabouts {
             known.since.get_or_insert(uptime);
             known.previous = attach.previous;
         });
-        let note = attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, home, cx.me));
+        let here = if home.is_abroad() { abroad::full_name(cx, cx.me) } else { cx.me };
+        let note = attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, home, here));
         let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
         cx.directory.set_app(cx.now, id, Some(app));
         if note.is_some() {
@@ -135,7 +144,8 @@ impl Whereabouts {
     }
 
     fn learn_signed<D: Disk>(&mut self, cx: &mut Context<D>, note: Signed, from: Option<NodeId>) -> bool {
-        let is_news = self.learn(cx, Sender::of(&note.key), note.home, note.into());
+        let [home, at] = [note.home, note.at].map(|node| abroad::local_name(cx, node));
+        let is_news = self.learn(cx, Sender::of(&note.key), home, Note { at, ..note.into() });
         if is_news && cx.directory.coverage.covers(Sender::of(&note.key)) {
             self.gossip.spread(note, from);
         }
@@ -182,7 +192,7 @@ impl Whereabouts {
         if home == cx.me && !is_covered {
             self.register.note_change(id);
         }
-        if cx.routes.graph().plan().heirs(home).contains(&cx.me) {
+        if is_heir(cx, home) {
             cx.directory.keep_as_heir(cx.custody.store_mut(), id);
         }
         cx.directory.set_app(cx.now, id, app.xor(superseded));

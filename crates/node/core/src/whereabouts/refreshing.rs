@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_bundle::app::Outlook;
 use harbor_carrier::Due;
 use harbor_region::NodeId;
 
@@ -20,6 +21,8 @@ const WATCH_EVERY: Duration = Duration::from_secs(30);
 
 /// The wait between refreshes grows from the first to the longest.
 const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
+/// Nothing tells of a change of keeper in another county, so the wait is at most this: over IP, and otherwise.
+const REFRESHES_ABROAD: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
 
 #[derive(Default)]
 pub struct Refreshes {
@@ -97,6 +100,10 @@ impl Refreshes {
                 // A node that comes and goes must not have a crowd told of each time.
                 refresh.due = refresh.due.min(refresh.sent_at.map_or(cx.now, |at| at + REFRESHES[0]));
             }
+            if let Some(keeper) = keeper.filter(|keeper| keeper.is_abroad()) {
+                let is_slow = cx.routes.outlook(cx.now, keeper) != Outlook::Fast;
+                refresh.due = refresh.due.min(cx.now + REFRESHES_ABROAD[usize::from(is_slow)]);
+            }
             let before = std::mem::replace(&mut refresh.keeper, keeper);
             let (is_due, mut news_from) = (refresh.due <= cx.now && is_idle, None);
             if is_due {
@@ -127,6 +134,6 @@ impl Refreshes {
 fn outage<D>(cx: &mut Context<D>, keeper: Option<NodeId>) -> Option<Due> {
     let plan = cx.routes.graph().plan();
     let is_alone = |&node: &NodeId| plan.islands()[plan.island_of(node).index()].len() == 1;
-    let keeper = keeper.filter(|node| is_alone(node) && !cx.routes.reaches(*node))?;
+    let keeper = keeper.filter(|node| !node.is_abroad() && is_alone(node) && !cx.routes.reaches(*node))?;
     cx.routes.last_loss(cx.now, keeper).filter(|loss| !loss.lasts).map(|loss| loss.at)
 }

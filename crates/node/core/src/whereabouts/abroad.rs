@@ -1,0 +1,158 @@
+//! Notes that cross a border.
+//!
+//! Another county's word must divert nobody's mail, so a move is told in *proofs*, which carry the residents' signatures.
+//! Those cost nine times as much as a batch. A shelter can't see a keeper abroad change or lose its disk, so it refreshes
+//! with a *roll*, which moves nobody. The *reply* says whose proofs the keeper lacks, and who has moved on.
+
+use harbor_bundle::{Envelope, Mailbox, ResidentKey, Signature, Whereabouts as Signed};
+use harbor_region::NodeId;
+use harbor_store::Disk;
+
+use super::batches::{self, Batch, bundle, is_staying, post};
+use super::{Note, Whereabouts, crowds};
+use crate::context::Context;
+use crate::custody::Sender;
+
+/// The first byte of an envelope.
+const PROOFS_V1: u8 = 32;
+/// Proofs from a place that is [crowded](super::crowds).
+pub(super) const CROWDED_PROOFS_V1: u8 = 33;
+const ROLL_V1: u8 = 34;
+const REPLY_V1: u8 = 35;
+
+/// In one bundle, which then takes about two frames.
+pub(super) const MOST_PROOFS: usize = 4;
+/// More than fit a roll.
+const MOST_NAMES: usize = 32;
+
+/// The full name of a place, and each resident's key, stamp and signature.
+type Proofs = (NodeId, Vec<(ResidentKey, u64, Signature)>);
+/// Those whose proofs are wanted, and those who have gone, with the stamps that the roll gave them.
+type Reply = (Vec<[u8; 8]>, Vec<([u8; 8], u64)>);
+
+/// Whether a border passes this note.
+pub fn crosses_borders(sealed: &[u8]) -> bool {
+    matches!(sealed.first(), Some(PROOFS_V1..=REPLY_V1))
+}
+
+pub(super) fn are_proofs(sealed: &[u8]) -> bool {
+    matches!(sealed.first(), Some(&(PROOFS_V1 | CROWDED_PROOFS_V1)))
+}
+
+pub fn full_name<D>(cx: &Context<D>, node: NodeId) -> NodeId {
+    cx.routes.graph().plan().code().map_or(node, |own| node.in_county(own))
+}
+
+pub(super) fn local_name<D>(cx: &Context<D>, node: NodeId) -> NodeId {
+    cx.routes.graph().plan().code().map_or(node, |own| node.seen_from(own))
+}
+
+/// For those who are at this place by their own signature. `None` if none is.
+pub(super) fn encode_proofs<D>(cx: &Context<D>, place: NodeId, ids: &[Sender]) -> Option<Vec<u8>> {
+    let signed = ids.iter().filter_map(|&id| cx.directory.get(id)?.signed());
+    let here = signed.filter(|note| local_name(cx, note.at) == place);
+    let notes = Vec::from_iter(here.map(|note| (note.key, note.stamp_ms, note.signature)));
+    let proofs: Proofs = (full_name(cx, place), Some(notes).filter(|notes| !notes.is_empty())?);
+    postcard::to_extend(&proofs, vec![PROOFS_V1]).ok()
+}
+
+/// For those who are at this node. `None` if none is.
+pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>> {
+    let (_, notes) = batches::gather(cx.me, cx.directory, ids)?;
+    postcard::to_extend(&(full_name(cx, cx.me), notes), vec![ROLL_V1]).ok()
+}
+
+impl Whereabouts {
+    /// `None` if it is malformed.
+    pub(super) fn open_from_abroad<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        envelope: &Envelope,
+    ) -> Option<()> {
+        let ((&form, body), home) = (envelope.sealed.split_first()?, envelope.to.home);
+        match form {
+            ROLL_V1 => answer_roll(cx, home, postcard::from_bytes(body).ok()?),
+            REPLY_V1 => self.take_reply(cx, home, postcard::from_bytes(body).ok()?),
+            _ => self.take_proofs(cx, home, postcard::from_bytes(body).ok()?, form == CROWDED_PROOFS_V1),
+        }
+    }
+
+    fn take_proofs<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        home: NodeId,
+        (place, notes): Proofs,
+        is_crowded: bool,
+    ) -> Option<()> {
+        (notes.len() <= MOST_PROOFS && place.is_abroad()).then_some(())?;
+        let (full_home, at) = (full_name(cx, home), local_name(cx, place));
+        // A move within one county is signed with no county's name, so it could be passed off as a move in any.
+        let names_counties = full_home.county() != place.county();
+        let [signed_home, signed_at] = [full_home, place]
+            .map(|node| if names_counties { node } else { NodeId::numbered(node.number()) });
+        let mut newcomers = Vec::new();
+        for (key, stamp_ms, signature) in notes {
+            let (id, signed) =
+                (Sender::of(&key), Signed { key, home: signed_home, at: signed_at, stamp_ms, signature });
+            // A neighbour may have kept an old note, which must not replace even a word that has lapsed.
+            let is_welcome = cx.directory.get(id).map_or(names_counties, |known| {
+                known.home == home && known.note.as_ref().is_none_or(|note| note.stamp_ms <= stamp_ms)
+            });
+            let is_news = is_welcome
+                && if names_counties || !home.is_abroad() {
+                    self.learn_signed(cx, signed, None)
+                } else {
+                    signed.is_authentic() && self.learn(cx, id, home, Note { at, stamp_ms, signed: None })
+                };
+            newcomers.extend(is_news.then_some(id));
+        }
+        if is_crowded && !newcomers.is_empty() {
+            crowds::note(cx, home, at, newcomers.into_iter());
+        }
+        Some(())
+    }
+
+    /// Nothing vouches for a reply. At worst it sends an absent visitor's mail back to her keeper, who sends it here again.
+    fn take_reply<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        home: NodeId,
+        (wanted, gone): Reply,
+    ) -> Option<()> {
+        (wanted.len() + gone.len() <= MOST_NAMES && home.is_abroad()).then_some(())?;
+        for id in wanted.into_iter().map(Sender) {
+            if cx.directory.get(id).is_some_and(|known| known.home == home && is_staying(cx, known)) {
+                self.announcements.tell_keeper(cx, id, home);
+            }
+        }
+        for (id, stamp_ms) in gone.into_iter().map(|(id, stamp_ms)| (Sender(id), stamp_ms)) {
+            let absent = cx.directory.get(id).filter(|known| known.home == home && known.app.is_none());
+            let note = absent.and_then(|known| known.note.as_ref());
+            if note.is_some_and(|note| (note.at, note.stamp_ms) == (cx.me, stamp_ms)) {
+                let note = Some(Note { at: home, stamp_ms, signed: None });
+                cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = note);
+                cx.changes.note_arrival(id.mailbox(home));
+            }
+        }
+        Some(())
+    }
+}
+
+/// The reply is about as long as the roll at most, and says of nobody where they are.
+fn answer_roll<D: Disk>(cx: &mut Context<D>, home: NodeId, (shelter, notes): Batch) -> Option<()> {
+    (notes.len() <= MOST_NAMES && local_name(cx, shelter).is_abroad()).then_some(())?;
+    let (mut wanted, mut gone): Reply = Default::default();
+    for (id, stamp_ms) in batches::stamps(&notes) {
+        let known = cx.directory.get(id).filter(|known| known.home == home);
+        match known.and_then(|known| known.note.as_ref()).filter(|note| note.stamp_ms >= stamp_ms) {
+            None => wanted.push(id.0),
+            Some(note) if note.at != shelter => gone.push((id.0, stamp_ms)),
+            Some(_) => {}
+        }
+    }
+    if wanted.len() + gone.len() > 0 {
+        let reply = postcard::to_extend(&(wanted, gone), vec![REPLY_V1]).ok()?;
+        post(cx, bundle(Mailbox { home, hint: 1 }, shelter, reply));
+    }
+    Some(())
+}
