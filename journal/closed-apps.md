@@ -55,3 +55,18 @@ The sweep is then about a tenth of the profile, which is flat. The whole `pocket
 
 - Foreseeing looked like the whole cure. It left 29%, as closed recipients and lost homes cost so much.
 - Judging a lost home's mail by the way to its heir changed nothing by itself, as that way counted as having lost a node too.
+
+## A wipe that nobody notices
+
+Probes that are 8 hours apart lost a text: a radio-only home was wiped within a second, after the last probe of the text's life. Three designs were weighed, by reasoning.
+
+| design | verdict |
+| --- | --- |
+| A node says that its disk is empty | A rolled-back node can't tell |
+| Every lone node tells the region of each start | 4,000 facts on every channel when a region starts |
+| **Whoever gave it mail tells of its next hello** | Nothing at a region's start, and about what a noticed outage costs |
+
+Both hellos can be lost, or the neighbour wiped too. The probes remain for that, with a last one just before expiry. The first try at that came 49 minutes late, as a bundle's lifetime is rounded up and an app's is not.
+
+Of 16 outages of 24 to 39 s, the news alone saved 13. In the others the copy went to an heir just as the home came back. It then visited there for as long as it was old, while its origin watched only the heir.
+An heir now holds it only for as long as the home has been back, and the origin turns to the home.

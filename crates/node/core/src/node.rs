@@ -101,14 +101,19 @@ impl<D: Disk> Node<D> {
             })
             .map_err(io::Error::other)?;
         needless.into_iter().for_each(|key| custody.store_mut().remove(key));
+        let apps = Apps::new(graph.plan(), rng.random(), deposits, desks);
+        let mut router = Router::new(now, graph, id, rng.random());
+        if !custody.clock.uptime_at_boot.is_zero() {
+            router.handle_earlier_life(now);
+        }
         Ok(Self {
             id,
             custody,
             directory,
             changes: Changes::default(),
             whereabouts: Whereabouts::new(now),
-            apps: Apps::new(graph.plan(), rng.random(), deposits, desks),
-            router: Router::new(now, graph, id, rng.random()),
+            apps,
+            router,
             ties: Ties::new(ties_rng),
             mirroring: Mirroring::default(),
             guardian: Guardian::new(copies),
@@ -186,6 +191,7 @@ impl<D: Disk> Node<D> {
         self.apps.set_plan(graph.plan());
         self.custody.set_quota(graph.plan().region.node(self.id).storage_bytes);
         self.router = Router::new(now, graph, self.id, self.rng.random());
+        self.router.handle_earlier_life(now);
         if let Some((read_at, reading)) = self.plan_time {
             self.handle_plan_time(now, reading + (now - read_at));
         }

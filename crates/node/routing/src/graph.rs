@@ -234,6 +234,12 @@ impl Graph {
         self.layout(port).is_metered()
     }
 
+    /// Whether a hop is by air, to a node that has no island and so no mirror.
+    pub(crate) fn leads_to_lone_node(&self, hop: Hop) -> bool {
+        let island = self.plan.island_of(self.port(hop.to).node);
+        self.is_metered(hop.from) && self.plan.islands()[island.index()].len() == 1
+    }
+
     /// The carrier of a port's segment, and the carrier's number for it.
     pub fn owner(&self, port: PortId) -> (CarrierId, SegmentId) {
         let layout = self.layout(port);

@@ -7,6 +7,7 @@
 //! | `links` | Which of them work, and `watch` for what this node says of its own |
 //! | `loads` | The work that waits at each port, and the price that this puts on it |
 //! | `fiber` | How far fiber is counted on after a sign of a cut |
+//! | `starts` | Which neighbours' starts are news, as they may have lost mail |
 //! | `topology` | All of the above, kept in step |
 //! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
 //! | `search` | The cheapest way to every node, with `calendar` and `clock` for planned windows |
@@ -28,6 +29,7 @@ mod outlook;
 mod queues;
 mod router;
 mod search;
+mod starts;
 mod topology;
 mod watch;
 mod wire;

@@ -38,6 +38,8 @@ pub(crate) enum State {
     Unheard,
     /// Up, but this end has no room for files that would pass.
     Crowded,
+    /// Up, and the far end has started again since this end gave it mail.
+    Restarted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +89,7 @@ pub(crate) struct Links {
 
 impl State {
     /// In the order of their numbers on the wire.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Up,
         Self::Survived,
         Self::Restored,
@@ -98,6 +100,7 @@ impl State {
         Self::Ailing,
         Self::Unheard,
         Self::Crowded,
+        Self::Restarted,
     ];
 
     pub fn is_up(self) -> bool {
@@ -188,7 +191,7 @@ impl Links {
                 || self.record(hop.to).out_since.is_some()
                 || graph.neighbours(hop.to).nth(1).is_none();
         }
-        if has_failed {
+        if has_failed || fact.state == State::Restarted {
             for &port in graph.ports_of(graph.port(hop.to).node) {
                 let loss = Loss { lasts: is_down, at: Due(fact.since) };
                 let last = self.losses.entry(graph.port(port).twins).or_insert(loss);

@@ -261,7 +261,7 @@ impl Host {
                 }
                 Event::Changed(contact, state) => self.changes.push((now, contact.peer, state)),
                 Event::Attached(_, is_attached) => self.attachments.push(is_attached),
-                Event::Hearsay { .. } => {}
+                Event::Hearsay { .. } | Event::Started(_) => {}
                 Event::News { from, bytes } => self.news.push((from.peer, bytes)),
                 Event::Relayed(_) => panic!("every radio neighbour promises custody"),
             }

@@ -100,7 +100,7 @@ fn mail_that_is_lost_with_a_lone_homes_disk_is_there_for_a_short_visit() {
         let is_anns = |what: &What| matches!(what, What::Shown { place, .. } if place.from == ANN);
         outcome.history.iter().any(|it| is_anns(&it.what))
     });
-    assert!(shown.count() >= 4);
+    assert_eq!(shown.count(), 16);
 }
 
 /// Every disk but that of the gateway which Ann passed is replaced, too quickly for anyone to notice.
@@ -134,8 +134,7 @@ fn wait_after_unnoticed_outage_s(at_s: u64, disk: StartDisk) -> Option<u64> {
 }
 
 #[test]
-#[should_panic(expected = "the text waits for a probe")]
-fn known_issue_a_lone_home_that_is_wiped_unnoticed_soon_has_its_mail_again() {
+fn a_lone_home_that_is_wiped_unnoticed_soon_has_its_mail_again() {
     let wait_s =
         |hour, disk| wait_after_unnoticed_outage_s(hour * HOUR_S, disk).expect("a text that is shown");
     assert!(wait_s(3, StartDisk::Kept) < 600, "the control");
@@ -146,10 +145,47 @@ fn known_issue_a_lone_home_that_is_wiped_unnoticed_soon_has_its_mail_again() {
 
 /// The text lives for 72 hours, and its origin has it throughout.
 #[test]
-#[should_panic(expected = "the text expires unshown")]
-fn known_issue_a_text_outlives_an_unnoticed_wipe_in_its_last_hours() {
+fn a_text_outlives_an_unnoticed_wipe_in_its_last_hours() {
     let times_s = [67 * HOUR_S, 69 * HOUR_S, 71 * HOUR_S + 1800];
     assert!(wait_after_unnoticed_outage_s(times_s[2], StartDisk::Kept).is_some(), "the control");
     let waits_s = times_s.map(|at_s| wait_after_unnoticed_outage_s(at_s, StartDisk::Empty));
     assert!(waits_s.iter().all(Option::is_some), "the text expires unshown: {waits_s:?}");
+}
+
+/// Ann's text waits at Bob's home, two channels away, until `faults` and his return at `back_s`. Returns when it is shown.
+fn shown_beyond_a_relay_s(faults: impl FnOnce(&mut Story), back_s: u64) -> u64 {
+    let mut story = Story::new([0, 2], &[], &[&[0, 1], &[1, 2]]);
+    close(&mut story, 30, BOB);
+    story.at(40, Action::Snapshot(vec![NodeId(2)]));
+    story.send(60, [ANN, BOB], 40);
+    close(&mut story, 70, ANN);
+    faults(&mut story);
+    story.go(back_s, BOB, 2);
+    shown_s(&story.play(back_s + 12 * HOUR_S, &[]), ANN)
+}
+
+fn restart(story: &mut Story, at_s: u64, nodes: &[u32], disk: StartDisk) {
+    let nodes = Vec::from_iter(nodes.iter().copied().map(NodeId));
+    story.at(at_s, Action::Kill(nodes.clone()));
+    story.at(at_s + 1, Action::Start { nodes, disk });
+}
+
+#[test]
+fn a_distant_origin_hears_of_each_rollback_though_the_relay_has_restarted_meanwhile() {
+    let faults = |story: &mut Story| {
+        restart(story, 12 * HOUR_S, &[2], StartDisk::Snapshot);
+        restart(story, 13 * HOUR_S, &[1], StartDisk::Kept);
+        restart(story, 14 * HOUR_S, &[2], StartDisk::Snapshot);
+        restart(story, 14 * HOUR_S + 200, &[2], StartDisk::Empty);
+    };
+    assert!(shown_beyond_a_relay_s(faults, 14 * HOUR_S + 300) < 14 * HOUR_S + 900);
+}
+
+#[test]
+fn a_text_gets_a_last_copy_though_nobody_is_left_to_tell_of_its_loss() {
+    for at_s in [67 * HOUR_S, 69 * HOUR_S, 71 * HOUR_S + 2700] {
+        let shown_s =
+            shown_beyond_a_relay_s(|story| restart(story, at_s, &[1, 2], StartDisk::Empty), at_s + 60);
+        assert!(shown_s < 72 * HOUR_S + 60, "wiped at {at_s} s");
+    }
 }

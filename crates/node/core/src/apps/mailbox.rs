@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Lane;
+use harbor_carrier::Due;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
@@ -23,6 +24,9 @@ const TERMS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4 * 36
 /// How old mail gets where a claimant is staying: if the keeper sent it there, and if only the sender did.
 /// A phone is seldom off for longer than the first, and word of a move may have been lost.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(3600), Duration::from_secs(120)];
+
+/// By then the nodes nearby have heard that a keeper is back.
+const NEWS_SPREADS: Duration = Duration::from_secs(60);
 
 impl Apps {
     /// Deals with a bundle that is bound for this node.
@@ -53,7 +57,13 @@ impl Apps {
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
         }
-        let until = term_end(cx.custody.clock.second(cx.now), entry, is_staying);
+        let second = cx.custody.clock.second(cx.now);
+        let mut until = term_end(second, entry, is_staying);
+        // However old the mail is, nodes have disagreed only since its keeper came back.
+        if let Some(outage) = cx.routes.last_loss_of(keeper).filter(|it| stage == Stage::Open && !it.lasts) {
+            let back_for = Duration::from_secs(Due::at(cx.now).0.abs_diff(outage.at.0).into());
+            until = until.min(second + back_for.max(NEWS_SPREADS));
+        }
         cx.custody.set_place(key, Place::Visiting(until));
         cx.custody.note_wait(key, entry);
         cx.custody.review_at(until);

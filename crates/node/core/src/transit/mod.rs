@@ -183,6 +183,9 @@ impl Transit {
                 let state = if works { ContactState::Up } else { ContactState::Down };
                 cx.routes.handle_contact(cx.now, Hop { from: port, to: port }, state);
             }
+            Event::Started(contact) => {
+                _ = hop_of(contact).inspect(|&hop| cx.routes.handle_start(cx.now, hop))
+            }
             Event::Hearsay { .. } => {}
             Event::News { from, bytes } => {
                 let (hop, graph) = (hop_of(from), cx.routes.graph());

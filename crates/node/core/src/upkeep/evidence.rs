@@ -11,14 +11,14 @@ use harbor_store::Disk;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::custody::{Entry, Place, Second};
+use crate::custody::{Entry, Place, Second, Stage};
 
 /// If a copy brings no receipt either, its recipient's app is probably closed. So the next probes wait at least this long.
 const LATER_PROBES: [Duration; 2] = [Duration::from_secs(2 * 3600), Duration::from_secs(8 * 3600)];
 /// A slow receipt is forgotten after this many times its wait.
 const SLOWEST_LASTS: u32 = 4;
 /// News of a node that has gone comes in parts, and the first may hide that its mirror stands in for it.
-const SETTLING: Duration = Duration::from_secs(60);
+pub const SETTLING: Duration = Duration::from_secs(60);
 /// After this long with no backlog anywhere, a copy is no longer at a node on its way.
 const CROSSING: Duration = Duration::from_secs(300);
 
@@ -125,6 +125,27 @@ impl Evidence {
         ((has_mirror || gone_at <= since) && !cx.routes.reaches(heir)).then_some(heir)
     }
 
+    /// Whether the last copy is safe at an heir, which will now hand it on, as its home is back.
+    pub fn is_handed_home<D: Disk>(&mut self, cx: &mut Context<D>, entry: &Entry, since: Second) -> bool {
+        let (home, heir) = (entry.to.home, entry.course.target);
+        entry.course.stage == Stage::Open
+            && heir != home
+            && !entry.marks.is_emergency()
+            && cx.routes.takes(cx.now, home, true)
+            && self.suspicion(cx, entry, heir, since) == Suspicion::None
+    }
+
+    /// When a loss on the way that is too new to count will do so.
+    pub fn settled_at<D>(&self, cx: &Context<D>, target: NodeId) -> Second {
+        let loss = self.losses.get(&target).copied().flatten();
+        match loss.map(|loss| loss.at.plus(SETTLING).0 - Due::at(cx.now).0) {
+            Some(wait_s @ 1..) => {
+                cx.custody.clock.second(cx.now) + Duration::from_secs(wait_s.unsigned_abs().into())
+            }
+            _ => Second::NEVER,
+        }
+    }
+
     pub fn suspicion<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -157,5 +178,5 @@ impl Evidence {
 
 /// No guess at a closed app holds up an emergency.
 fn within_patience(entry: &Entry, wait: Duration) -> Duration {
-    if entry.marks.is_emergency() { Duration::ZERO } else { wait.min(entry.lifetime.duration() / 6) }
+    if entry.marks.is_emergency() { Duration::ZERO } else { wait.min(entry.lifetime.pace() / 6) }
 }

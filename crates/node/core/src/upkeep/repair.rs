@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, Lane, Standing};
+use harbor_bundle::{Instant, Kind, Lane, Lifetime, Standing};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
-use super::evidence::{Evidence, Suspicion};
+use super::evidence::{Evidence, SETTLING, Suspicion};
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Pages, Place, Second, Stage};
@@ -30,6 +30,11 @@ const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 /// A backlog explains no emergency's wait, until it has had one copy and its copies are this far apart. More of them
 /// would take the air from the very receipts that end them.
 const LONGEST_PRESSING: Duration = Duration::from_secs(3600);
+
+/// The probes before an outage say nothing of it, so it doubles the wait no more often than this.
+const DOUBLINGS_AFTER_OUTAGE: u8 = 3;
+/// News of an outage can be missed. So a last copy leaves this long before a message expires, and twice its journey.
+const LAST_CALL: Duration = Duration::from_secs(600);
 
 /// The share of one port's duty, or of a link's time, that repairs may use, and how long that may be saved up.
 const SHARE: f64 = 0.05;
@@ -126,6 +131,14 @@ impl Repair {
     ) {
         let (course, second) = (addressing::address_repair(cx, entry), cx.custody.clock.second(cx.now));
         let target = addressing::far_end(cx, entry.to, entry.course.target).unwrap_or(course.target);
+        if !cx.routes.reaches(entry.to.home) && self.evidence.is_handed_home(cx, entry, since) {
+            // From now on it is the home's outages that count, but not the rest of the news of this one.
+            let (course, since) = (Course::to(entry.to.home, Stage::Open), second + SETTLING);
+            let entry = Entry { course, place: Place::Kept(since), ..*entry };
+            cx.custody.set_course(key, course);
+            cx.custody.set_place(key, entry.place);
+            return self.review(cx, apps, key, &entry, since);
+        }
         let journey = Journey { target, lane: entry.lane, sealed_bytes: cx.custody.sealed_bytes(key, entry) };
         let (is_reached, changed) = self.reach.get(target.index()).copied().unwrap_or_default();
         // The routes of a node with no links may never change. Its files keep the longer waits, as they are dear to repeat.
@@ -151,6 +164,8 @@ impl Repair {
         } else {
             self.due_by_air(cx, entry, journey, since)
         };
+        let last_call = last_call(cx, entry, journey, since);
+        let due = due.min(last_call);
         if second < due {
             return rest(self, cx, due);
         }
@@ -159,10 +174,11 @@ impl Repair {
         let was_brought = entry.tries == 0 && entry.standing() == Standing::Repair;
         let quiet_for = if was_brought { (entry.expires - since) / 2 } else { LONGEST_BY_AIR };
         if is_probe
+            && second < last_call
             && (self.evidence.awaits_probe(second, entry, since)
                 || second < since + quiet_for && apps.seems_settled(cx, key))
         {
-            return rest(self, cx, next_look(second, since));
+            return rest(self, cx, next_look(second, since).min(last_call));
         }
         if !self.charge(cx, entry, course, journey) {
             return rest(self, cx, next_look(second, second));
@@ -253,7 +269,9 @@ impl Repair {
             let toll = cx.routes.toll(now, Journey { sealed_bytes: OVERHEAD_BYTES, ..journey });
             first_wait = (first_wait * PROBE_FACTOR).max(toll * PROBE_TOLLS);
         }
-        let patience = backoff(first_wait.as_secs(), entry.tries);
+        let is_back = suspicion == Suspicion::WasDown;
+        let doublings = if is_back { entry.tries.min(DOUBLINGS_AFTER_OUTAGE) } else { entry.tries };
+        let patience = backoff(first_wait.as_secs(), doublings);
         let is_pressing = entry.lane.is_urgent() && (entry.tries == 0 || patience < LONGEST_PRESSING);
         let busy_until = match cx.routes.quiet_since() {
             _ if suspicion == Suspicion::LikelyLost || is_pressing => since,
@@ -261,7 +279,7 @@ impl Repair {
             None => second,
         };
         // Receipts that a backlog held up are still coming in for a while after it. But one may never end.
-        let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.duration() / 6);
+        let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.pace() / 6);
         let mut due = since + (patience.min(LONGEST_BY_AIR) + explained);
         if suspicion == Suspicion::None {
             due = due.max(since + self.evidence.least_before_probe(second, entry));
@@ -274,13 +292,29 @@ impl Repair {
                     .route(now, Journey { lane, ..journey })
                     .map_or(Duration::ZERO, |step| 2 * step.wait);
         }
-        due.min(next_look)
+        due.min(next_look).min(self.evidence.settled_at(cx, journey.target))
     }
 }
 
 /// Whether a message's waits have grown, though another copy would cost little.
 pub fn is_slack<D>(cx: &Context<D>, entry: &Entry) -> bool {
     entry.tries > 1 && entry.lane != Lane::Bulk && addressing::far_end(cx, entry.to, entry.to.home).is_none()
+}
+
+/// When a message must be sent again whatever is known, or else asked about again. Never, if its last copy is recent by then.
+fn last_call<D>(cx: &mut Context<D>, entry: &Entry, journey: Journey, since: Second) -> Second {
+    // Apps go by the lifetime that was asked for, which a bundle's exceeds by up to an eighth.
+    let (usual, rounded) = (cx.routes.graph().plan().region.lifetime(), entry.lifetime.duration());
+    let excess =
+        if Lifetime::at_least(usual) == entry.lifetime { rounded.saturating_sub(usual) } else { rounded / 9 };
+    let before = |lead| Second::after(entry.expires.uptime().saturating_sub(excess + lead));
+    let longest = entry.lifetime.pace() / 6;
+    if cx.custody.clock.second(cx.now) < before(longest) {
+        return before(longest);
+    }
+    let wait = cx.routes.route(cx.now, journey).map_or(Duration::ZERO, |step| step.wait);
+    let lead = (LAST_CALL + 2 * wait).min(longest);
+    if since + lead <= before(lead) { before(lead) } else { Second::NEVER }
 }
 
 /// It is at a round time, so that one round serves many.

@@ -11,6 +11,7 @@ use harbor_carrier::{Capacity, Urgency};
 use crate::graph::{Graph, Hop, PortId};
 use crate::links::State;
 use crate::loads::{Load, Report};
+use crate::starts::TOLD_FOR;
 use crate::topology::Topology;
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
 
@@ -72,7 +73,7 @@ impl Air {
         let age = topology.links.get(hop).map_or(REFRESH, |fact| fact.age(now));
         let is_near = topology.is_near(now, hop);
         let is_known = self.facts.remove(&hop).is_some_and(|telling| telling.is_known);
-        let (left, wait) = match is_notable(topology, hop, is_near) {
+        let (left, wait) = match is_notable(now, topology, hop, is_near) {
             false if !is_known => return,
             _ if is_near => (3, Duration::ZERO),
             false => (2, ECHO.mul_f64(jitter)),
@@ -95,7 +96,7 @@ impl Air {
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
         let faults =
             self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
-        let down = links.get(hop).filter(|_| is_notable(topology, hop, telling.is_near));
+        let down = links.get(hop).filter(|_| is_notable(now, topology, hop, telling.is_near));
         let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(REFRESH));
         if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
             let (at, is_prompt) = (now + gap.mul_f64(1.0 + jitter), telling.is_prompt && left > 0);
@@ -232,8 +233,9 @@ impl Air {
 }
 
 /// Whether a metered segment must hear what is held of a hop, and again now and then.
-fn is_notable(Topology { links, .. }: &Topology, hop: Hop, is_near: bool) -> bool {
+fn is_notable(now: Instant, Topology { links, .. }: &Topology, hop: Hop, is_near: bool) -> bool {
     links.state(hop).is_some_and(|state| {
         state == State::Down || state == State::Ailing && hop.from == hop.to || is_near && state.is_word()
     }) || links.is_vouched(hop)
+        || links.get(hop).is_some_and(|fact| fact.state == State::Restarted && fact.age(now) < TOLD_FOR)
 }
