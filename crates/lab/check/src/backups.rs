@@ -32,6 +32,9 @@ impl Backups {
         let Some(backup) = self.0.get_mut(&who) else { return };
         for (entry, memory) in entries.iter_mut().filter(|entry| entry.from == who).zip(&backup.memories) {
             entry.memory = *memory;
+            if memory.may_withhold && entry.is_refused() {
+                entry.revived = entry.revived.min(at);
+            }
         }
         let mut undone = BTreeMap::<ResidentId, usize>::new();
         for mark in marks[backup.first_new_mark..].iter().filter(|mark| mark.place.to == who) {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::notices::Notices;
 use crate::presence::Presence;
 
-/// From the start of the run. An entry holds nine times, and there may be millions of entries.
+/// From the start of the run. An entry holds eleven times, and there may be millions of entries.
 pub(crate) type Micros = u64;
 
 /// The time of what did not happen. It compares as later than anything that did.
@@ -51,7 +51,11 @@ pub(crate) struct Entry {
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
     pub withheld: Micros,
-    /// It was refused, before or after an untold restore brought it back as a draft.
+    /// When a restore first brought it back as a draft, after it had been refused.
+    pub revived: Micros,
+    /// An app that was not told of that restore has since given it a position.
+    pub is_sent_anew: bool,
+    /// It was refused as a draft that an untold restore had brought back.
     pub may_have_gone: bool,
     pub memory: Memory,
 }
@@ -89,6 +93,8 @@ impl Entry {
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,
+            revived: NEVER,
+            is_sent_anew: false,
             may_have_gone: false,
             memory: Memory::default(),
             id: message.id,

@@ -35,15 +35,17 @@ impl SenderRules {
         };
         let memory = entry.memory;
         // Its app can't know that the life which it has forgotten sent this draft, or was refused it.
-        entry.may_have_gone |= (matches!(answer, Answer::Refused(_)) || entry.is_refused())
-            && self.is_untold
-            && memory.may_withhold;
+        let is_unaware = self.is_untold && memory.may_withhold;
+        let is_refusal = matches!(answer, Answer::Refused(_));
+        entry.may_have_gone |= is_unaware && is_refusal;
+        entry.is_sent_anew |= is_unaware && pos.is_some() && entry.revived != NEVER;
         let known_pos = if self.is_untold { memory.pos } else { entry.pos };
         let has_moved = known_pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [
             (Fault::BeforeItsSend, clearly_before(at, entry.sent)),
             (Fault::TwoPositions, has_moved),
-            (Fault::RefusedYetCarried, memory.is_given_up && !matches!(answer, Answer::Refused(_))),
+            (Fault::RefusedYetCarried, memory.is_given_up && !is_refusal),
+            (Fault::RefusedYetCarried, entry.is_sent_anew && is_refusal && !is_unaware),
             (Fault::AcceptedOversize, pos.is_some() && entry.is_oversize),
             match answer {
                 Answer::Accepted { .. } => (Fault::PositionSkipped, pos == Some(0)),
@@ -93,7 +95,8 @@ impl SenderRules {
             due <= ended && due < outcome.min(entry.overdue).min(entry.forgotten).min(entry.withheld);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
-        let is_carried = entry.accepted.min(entry.shown) != NEVER || outcome <= entry.refused;
+        let stands_until = if entry.is_sent_anew { entry.revived } else { NEVER };
+        let is_carried = entry.accepted.min(entry.shown) < stands_until || outcome <= entry.refused;
         let breaches = [
             (Fault::RefusedYetCarried, entry.is_refused() && is_carried && !entry.may_have_gone),
             (Fault::BeforeItsSend, clearly_before(entry.shown, entry.sent)),

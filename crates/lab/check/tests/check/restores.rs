@@ -153,6 +153,24 @@ fn a_refused_draft_goes_only_from_an_app_that_has_forgotten_that_unawares() {
 }
 
 #[test]
+fn a_refusal_binds_each_life_that_knows_of_it_though_an_untold_restore_forgets_it() {
+    let refused = || What::Refused { id: MessageId::Number(5), reason: Reason::Overload, retry_after: None };
+    let forgotten = || {
+        let play = restored(ANA, 150.0).after(140.0, send(5, Class::Bulk, 100)).with(160.0, refused());
+        Play { options: Options { untold: vec![ANA], ..Options::default() }, ..play }
+    };
+    let sent_anew =
+        |shown_s| forgotten().with(201.0, accepted(5, 4)).with(shown_s, shown(5, 4)).with(203.0, delivered(5));
+    sent_anew(202.0).holds();
+    sent_anew(161.0).breaks(Fault::RefusedYetCarried);
+    sent_anew(202.0).with(155.0, accepted(5, 4)).breaks(Fault::RefusedYetCarried);
+    sent_anew(202.0).with(204.0, refused()).breaks(Fault::RefusedYetCarried);
+    let unsent = || forgotten().with(200.0, withheld(5));
+    unsent().holds();
+    unsent().with(202.0, shown(5, 4)).breaks(Fault::RefusedYetCarried);
+}
+
+#[test]
 fn a_notice_excuses_no_gap_that_is_missing_early() {
     // Of three messages one is lost, and its gap at this position is given up.
     let play = |sent_s: [f64; 3], showings: [(u64, u64); 2], (lost, gap): (u64, u64), missing_s| {
