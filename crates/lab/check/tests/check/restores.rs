@@ -159,8 +159,9 @@ fn a_refusal_binds_each_life_that_knows_of_it_though_an_untold_restore_forgets_i
         let play = restored(ANA, 150.0).after(140.0, send(5, Class::Bulk, 100)).with(160.0, refused());
         Play { options: Options { untold: vec![ANA], ..Options::default() }, ..play }
     };
-    let sent_anew =
-        |shown_s| forgotten().with(201.0, accepted(5, 4)).with(shown_s, shown(5, 4)).with(203.0, delivered(5));
+    let sent_anew = |shown_s| {
+        forgotten().with(201.0, accepted(5, 4)).with(shown_s, shown(5, 4)).with(203.0, delivered(5))
+    };
     sent_anew(202.0).holds();
     sent_anew(161.0).breaks(Fault::RefusedYetCarried);
     sent_anew(202.0).with(155.0, accepted(5, 4)).breaks(Fault::RefusedYetCarried);

@@ -102,16 +102,21 @@ fn first_texts_pass_a_backlog_of_later_ones() {
     assert!(arrivals(story)[30..].iter().all(|&(sender, _)| sender == ANN));
 }
 
-/// The dear ones take far longer than a text may wait for its train.
 #[test]
 fn cheap_texts_pass_dear_ones_but_not_within_a_conversation() {
-    let mut story = one_hop(7);
-    (0..24).for_each(|n| _ = story.send(10, [ResidentId(4 + n % 6), CAI], 4000));
-    [20, 3000, 20].into_iter().for_each(|bytes| _ = story.send(12, [HOG, CAI], bytes));
-    (0..3).for_each(|_| _ = story.send(13, [ANN, BOB], 20));
-    let shown = arrivals(story);
-    assert!(shown[shown.len() - 6..].iter().all(|&(sender, _)| sender != ANN), "{shown:?}");
-    assert!(shown.iter().filter(|&&(sender, _)| sender == HOG).is_sorted(), "{shown:?}");
+    // The first backlog is about as long as a text may wait for its train, and the second twice that.
+    for senders in [3, 6] {
+        let mut story = one_hop(senders as usize + 1);
+        (0..4 * senders).for_each(|n| _ = story.send(10, [ResidentId(4 + n % senders), CAI], 4000));
+        [20, 3000, 20].into_iter().for_each(|bytes| _ = story.send(12, [HOG, CAI], bytes));
+        (0..3).for_each(|_| _ = story.send(13, [ANN, BOB], 20));
+        let shown = arrivals(story);
+        assert!(
+            shown[shown.len() - senders as usize..].iter().all(|&(sender, _)| sender != ANN),
+            "{shown:?}"
+        );
+        assert!(shown.iter().filter(|&&(sender, _)| sender == HOG).is_sorted(), "{shown:?}");
+    }
 }
 
 /// Short texts keep the air full for two hours.

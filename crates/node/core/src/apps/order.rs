@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use harbor_bundle::app::Train;
 use harbor_bundle::{Deferral, Instant, Mailbox};
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
@@ -41,6 +42,8 @@ pub struct Order {
     last_due: [Instant; 2],
     /// The same for each conversation, until then.
     conversations: FxHashMap<(Sender, Mailbox), Instant>,
+    /// When this node's texts that are too long for a train would have left, had they the air to themselves.
+    long_texts_gone: Instant,
 }
 
 impl Order {
@@ -70,6 +73,24 @@ impl Order {
         }
         self.last_due[1] = self.last_due[1].max(cx.now + LATER + price(cx, text, 1));
         LATER.max(self.last_due[0] - cx.now)
+    }
+
+    /// Counts a later text that has joined no train.
+    pub fn note_lone_text<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) {
+        let Some(entry) = cx.custody.index.get(key) else { return };
+        let text = journey(cx, key, &entry);
+        if text.sealed_bytes as usize > Train::LARGEST_BYTES
+            && let Some(step) = cx.routes.route(cx.now, text)
+        {
+            let sending_s =
+                f64::from(text.sealed_bytes) / cx.routes.graph().segment(step.hop.from).bytes_per_s;
+            self.long_texts_gone = self.long_texts_gone.max(cx.now) + Duration::from_secs_f64(sending_s);
+        }
+    }
+
+    /// How much of the backlog a short text that was submitted at `since` is known to pass.
+    pub fn passed_backlog(&self, now: Instant, since: Instant) -> Duration {
+        if self.rushed_at >= Some(since) { self.long_texts_gone - now } else { Duration::ZERO }
     }
 
     /// Gives an envelope of so many later texts, submitted from `since` on, its place as it sets out.
