@@ -19,7 +19,7 @@ mod window;
 use harbor_bundle::app::{ToApp, ToNode};
 
 pub use error::LinkError;
-pub use lanes::Speech;
+pub use lanes::{SHORT_PACKET_BYTES, Speech};
 pub use link::{Event, Link};
 pub use noise::{Gateway, Stranger};
 

@@ -121,6 +121,7 @@ impl Daemon {
     ///
     /// It fails only without a configuration, a key and a plan, or if the node is already running.
     pub fn open(config: &Path) -> anyhow::Result<Self> {
+        harbor_system::map_large_blocks_apart();
         Self::open_on(Setup::load(config)?)
     }
 
@@ -363,8 +364,9 @@ impl Daemon {
                         modem.command(command);
                     }
                 }
-                Output::App(connection, packet) => {
+                Output::App(connection, mut packet) => {
                     if let Some(writer) = self.apps.get(&connection) {
+                        self.door.turns.hand_over(&mut packet.body);
                         let _ = writer.send(packet);
                     }
                 }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::{BoxFuture, select_all};
-use harbor_applink::NodeEnd;
-use harbor_bundle::app::LARGEST_PACKET_BYTES;
+use harbor_applink::{NodeEnd, SHORT_PACKET_BYTES};
+use harbor_bundle::app::{LARGEST_PACKET_BYTES, ToApp};
 use harbor_socket::SocketError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
@@ -40,14 +41,32 @@ pub(crate) struct Turns {
     large_uploads: Arc<Semaphore>,
     quick_upload: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
-    unsent_bytes: AtomicUsize,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+/// A file that its connection has yet to take up.
+struct Handed {
+    sealed: Bytes,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+impl AsRef<[u8]> for Handed {
+    fn as_ref(&self) -> &[u8] {
+        &self.sealed
+    }
+}
+
+impl Drop for Handed {
+    fn drop(&mut self) {
+        self.unsent_bytes.fetch_sub(self.sealed.len(), Ordering::Relaxed);
+    }
 }
 
 impl Turns {
     pub fn new() -> Self {
         let [small_uploads, large_uploads, quick_upload, downloads] =
             [SMALL_UPLOADS, UPLOAD_BYTES, 1, DOWNLOADS].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { small_uploads, large_uploads, quick_upload, downloads, unsent_bytes: 0.into() }
+        Self { small_uploads, large_uploads, quick_upload, downloads, unsent_bytes: Arc::default() }
     }
 
     fn is_quick(&self, permit: &OwnedSemaphorePermit) -> bool {
@@ -57,6 +76,17 @@ impl Turns {
     /// The memory that files take on their way to apps.
     pub fn unsent_bytes(&self) -> usize {
         self.unsent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Counts a file from now on. The node may have more turns before its connection has one.
+    pub fn hand_over(&self, packet: &mut ToApp) {
+        if let ToApp::Deliver(delivery) = packet
+            && delivery.envelope.sealed.len() > SHORT_PACKET_BYTES
+        {
+            let (sealed, unsent_bytes) = (delivery.envelope.sealed.clone(), self.unsent_bytes.clone());
+            unsent_bytes.fetch_add(sealed.len(), Ordering::Relaxed);
+            delivery.envelope.sealed = Bytes::from_owner(Handed { sealed, unsent_bytes });
+        }
     }
 }
 
@@ -329,6 +359,16 @@ mod tests {
             sleep(Duration::from_secs(1)).await;
         }
         assert!(slow.iter().all(|upload| upload.has_come));
+    }
+
+    #[test]
+    fn a_file_counts_before_its_connection_has_taken_it_up() {
+        let (turns, envelope) = (Turns::new(), file(100_000));
+        let mut packet = ToApp::Deliver(Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false });
+        turns.hand_over(&mut packet);
+        assert_eq!(turns.unsent_bytes(), 100_000);
+        drop(packet);
+        assert_eq!(turns.unsent_bytes(), 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -294,7 +294,8 @@ impl Mirroring {
         if self.sound.iter().any(|node| self.holders[node].peer.is_unanswered()) {
             self.search_by(now);
         }
-        self.file.take_if(|_| self.holders.values().all(|it| !it.is_reached || it.peer.is_idle()));
+        let takes_none = |it: &Holder| !it.is_reached || it.peer.is_idle() || it.peer.is_unanswered();
+        self.file.take_if(|_| self.holders.values().all(takes_none));
         for (node, message) in letters {
             let letter = ToHolder { run: cx.ties.run, message };
             match &mut self.folder {
