@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Instant, ResidentKey};
 use harbor_client::{
     CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, MessageId as Label, Stats,
 };
-use harbor_region::{Division, NodeId};
+use harbor_region::{CountyCode, Division, NodeId};
 use harbor_scenario::{MessageId, Place, Reason, ResidentId, Scenario, What};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -235,7 +235,11 @@ impl Town {
         let Some(&app) = self.slots.get(&packet.slot) else { return Ok(()) };
         self.now = now;
         let own = self.own_time(app);
-        self.touch(app).handle_packet(own, packet.body)
+        let body = match self.border_of(app) {
+            Some((home, host)) => packet.body.across(host, home),
+            None => packet.body,
+        };
+        self.touch(app).handle_packet(own, body)
     }
 
     pub fn act(&mut self, now: Instant, user_action: UserAction) -> Result<(), Error> {
@@ -319,6 +323,12 @@ impl Town {
     /// The counters of all apps, over all their restarts.
     pub fn stats(&self) -> Stats {
         self.apps.iter().map(|app| app.client.stats()).chain([&self.earlier_stats]).sum()
+    }
+
+    /// While an app is abroad, its county and its node's.
+    fn border_of(&self, app: usize) -> Option<(CountyCode, CountyCode)> {
+        let host = self.division.part_of(self.apps[app].at?).code()?;
+        self.division.parts[self.county_of(app)].code().filter(|&home| home != host).zip(Some(host))
     }
 
     /// Where its resident lives, as an index into the division's parts.
@@ -421,7 +431,7 @@ impl Town {
     }
 
     fn drive_app(&mut self, now: Instant, index: usize) -> Result<(), Error> {
-        let own = self.own_time(index);
+        let (own, border) = (self.own_time(index), self.border_of(index));
         let app = &mut self.apps[index];
         if let (Some(dispatcher), Some(_)) = (&mut app.dispatcher, app.at) {
             dispatcher.work(now, own, &mut app.client)?;
@@ -429,6 +439,7 @@ impl Town {
         app.client.drive(own)?;
         while let Some(body) = app.client.poll_packet() {
             if let (Some(node), Some(slot)) = (app.at, app.slot) {
+                let body = if let Some((home, host)) = border { body.across(home, host) } else { body };
                 self.packets.push_back((node, Packet { slot, body }));
             }
         }

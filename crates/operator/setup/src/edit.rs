@@ -100,7 +100,7 @@ impl<'a> RegionFile<'a> {
                 let card =
                     card.and_then(|text| text.parse::<PrintedCard>().ok()).filter(|it| it.card.key.0 == key);
                 ensure!(
-                    card.is_none_or(|card| card.check(founder, &region).is_ok()),
+                    card.is_none_or(|card| card.is_of(founder, &region)),
                     "the card of the {kind} {} is from another region; make its app's folder with this region's \
                      plan, and list the new card. If you are founding the region anew, delete each `card` line instead, \
                      as the keys stay good",

@@ -240,16 +240,19 @@ impl<S: Storage> Client<S> {
 pub fn acquaint<S: Storage>(a: &mut Client<S>, b: &mut Client<S>, now: Instant) -> Result<(), Error> {
     let (secret, pair) = (Rehearsal::pair_secret(&a.identity, &b.identity), [a, b]);
     let mut rehearsal = Some(Box::default());
-    for side in [0, 1] {
+    let others = [0, 1].map(|side| {
         let card = pair[1 - side].card();
+        crate::Card { home: pair[side].local_name(pair[1 - side].full_name(card.home)), ..card }
+    });
+    for (side, card) in others.into_iter().enumerate() {
         if pair[side].recognize(card)?.is_none() {
             let conversation = pair[side].meet(card, Trust::Accepted, secret.clone())?;
             pair[side].book.add(conversation);
         }
     }
     for side in [0, 1] {
-        let handle = pair[side].handle_for(pair[1 - side].card())?;
-        let theirs = pair[1 - side].handle_for(pair[side].card())?;
+        let handle = pair[side].handle_for(others[side])?;
+        let theirs = pair[1 - side].handle_for(others[1 - side])?;
         pair[side].with(handle, |client, conversation| {
             conversation.their_handle = Some(theirs);
             client.identity.rehearsal = rehearsal.take();

@@ -97,6 +97,7 @@ impl<S: Storage> Client<S> {
     pub fn handle_packet(&mut self, now: Instant, packet: ToApp) -> Result<(), Error> {
         self.clock.iter_mut().for_each(|clock| clock.hear_packet());
         match (self.link.phase, packet) {
+            (_, packet) if self.is_abroad() && packet.stays_at_home() => {}
             (Phase::Greeting, ToApp::Challenge(challenge)) => self.prove(now, challenge),
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,
             // It ends the attachment that a later note had ended already.
@@ -112,6 +113,10 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Saved(bundle)) => {
                 self.handle_saved(now, bundle)?;
                 self.note_saved_call(now, bundle)?;
+            }
+            // An enrolment can wait until the resident is back.
+            (Phase::Attached(_), ToApp::Desk { .. }) if self.is_abroad() => {
+                self.handle_desk(now, self.desk_near_home(), Outlook::NoPath)?
             }
             (Phase::Attached(_), ToApp::Desk { to, outlook }) => self.handle_desk(now, to, outlook)?,
             (Phase::Attached(_), ToApp::Demoted(bundle)) => {
@@ -161,13 +166,13 @@ impl<S: Storage> Client<S> {
     }
 
     fn prove(&mut self, now: Instant, challenge: Challenge) {
-        let card = self.card();
+        let (card, signed_home) = (self.card(), self.card_at(challenge.node).home);
         let last = self.away_at().unwrap_or(card.home);
         if challenge.node != last {
             self.leave_copies(last);
         }
         if let Some(stamp_ms) = self.stamp_for_new_note(now, challenge.node != last) {
-            let note = Whereabouts::sign(&self.identity.signing, card.home, challenge.node, stamp_ms);
+            let note = Whereabouts::sign(&self.identity.signing, signed_home, challenge.node, stamp_ms);
             self.profile.note = Some(Box::new(note));
             self.profile.note_is_doubtful = false;
             let left = [self.link.rivalry.take_outbid_node(), Some(last)];
@@ -178,7 +183,7 @@ impl<S: Storage> Client<S> {
         self.packets.push(ToNode::Attach(Box::new(Attach {
             key: card.key,
             home: card.home,
-            proof: challenge.prove(&self.identity.signing, card.home),
+            proof: challenge.prove(&self.identity.signing, signed_home),
             note: self.profile.note.as_deref().copied(),
             previous: self.profile.previous,
             has_moved: challenge.node != last,
@@ -257,7 +262,7 @@ impl<S: Storage> Client<S> {
 
     /// Whatever is dropped here for want of a node, `resume` makes up for.
     pub(super) fn tell_node(&mut self, packet: ToNode) {
-        if self.link.is_attached() {
+        if self.link.is_attached() && !(self.is_abroad() && packet.stays_at_home()) {
             self.packets.push(packet);
         }
     }

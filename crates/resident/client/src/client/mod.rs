@@ -7,6 +7,7 @@ mod calls;
 mod check_ins;
 mod checks;
 mod contacts;
+mod counties;
 mod devices;
 mod foresight;
 mod former;

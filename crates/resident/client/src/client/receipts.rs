@@ -178,7 +178,8 @@ impl<S: Storage> Client<S> {
         if self.away_at().and_then(island).is_none_or(|here| Some(here) != island(home)) {
             return self.news_for(conversation);
         }
-        let at = conversation.told_at.filter(|&told| island(told) != island(home)).map(|_| home);
+        let told_afar = conversation.told_at.filter(|&told| island(told) != island(home));
+        let at = told_afar.map(|_| self.as_named_at(home, conversation.contact.card.home));
         let told_at = conversation.told_at.filter(|_| at.is_none());
         let news = Extras { at, ..self.news_for(conversation) };
         conversation.told_at = told_at;

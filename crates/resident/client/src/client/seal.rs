@@ -50,7 +50,8 @@ impl<S: Storage> Client<S> {
         extras.aside.check = Some(naming.check).filter(|&check| check != implied);
         let (header, mut plain, alias_key) = match form {
             Form::Introduction { from: Sender::Aliased, series, .. } => {
-                let (mailbox, is_walk_up) = (self.card().mailbox(), self.identity.is_walk_up);
+                let (mailbox, is_walk_up) =
+                    (self.card_at(message.to_home).mailbox(), self.identity.is_walk_up);
                 let address =
                     ReturnAddress { mailbox, is_walk_up, handle, series, number, extras: extras.flags() };
                 let (public, key) = self.wear_alias(conversation);
@@ -181,7 +182,11 @@ impl<S: Storage> Client<S> {
         let to = &conversation.contact.card.key;
         match conversation.their_handle {
             Some(handle) if to.is_stand_in() => Sender::Known(handle),
-            _ => Sender::Veiled(Veil::over(&self.identity, to)),
+            _ => Sender::Veiled(Veil::over(
+                &self.identity,
+                self.card_at(conversation.contact.card.home).home,
+                to,
+            )),
         }
     }
 
@@ -251,7 +256,7 @@ impl<S: Storage> Client<S> {
             Extras { aside, ..if is_resealed { Extras::default() } else { self.news_for(conversation) } };
         // The text that said where we are may be stuck in a queue.
         if message.class == Class::Emergency && !is_resealed {
-            extras.at = extras.at.or(self.away_at());
+            extras.at = extras.at.or(self.away_at().map(|at| self.as_named_at(at, message.to_home)));
         }
         if matches!(form, Form::Introduction { .. }) {
             extras.handle = None;
@@ -278,9 +283,10 @@ impl<S: Storage> Client<S> {
     pub(super) fn news_for(&self, conversation: &mut Conversation) -> Extras {
         let away_at = self.away_at();
         let has_moved = std::mem::replace(&mut conversation.told_at, away_at) != away_at;
+        let at = has_moved.then(|| away_at.unwrap_or(self.card().home));
         Extras {
             handle: (!conversation.they_know_our_handle).then_some(conversation.handle),
-            at: has_moved.then(|| away_at.unwrap_or(self.card().home)),
+            at: at.map(|at| self.as_named_at(at, conversation.contact.card.home)),
             ..Extras::default()
         }
     }

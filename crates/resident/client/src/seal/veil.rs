@@ -17,33 +17,42 @@ pub struct Veil {
     public: [u8; 32],
     key: [u8; 32],
     home: [u8; 2],
+    /// The code of the sender's, if it is not the recipient's. A header has it apart from the rest.
+    #[serde(skip)]
+    pub county: Option<[u8; 2]>,
 }
 
 impl Veil {
     /// It is the same each time, so that a restored app makes the same envelope of the same message.
-    /// `to` must be usable.
-    pub fn over(me: &Identity, to: &ResidentKey) -> Self {
+    /// `home` is ours as the recipient names it, and `to` must be usable.
+    pub fn over(me: &Identity, home: NodeId, to: &ResidentKey) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("harbor veil secret 1");
         let secret = Secret(hasher.update(me.signing.as_bytes()).update(&to.0).finalize().into());
         let shared = agree(&secret, to.0).expect("a conversation's key is usable");
-        let home = me.card().home.number() | if me.is_walk_up { WALK_UP } else { 0 };
-        Self { public: fresh_public(&secret), key: me.card().key.0, home: home.to_be_bytes() }
-            .masked(&shared, to)
+        let county = home.county().map(|code| code.0.get().to_be_bytes());
+        let home = (home.number() | if me.is_walk_up { WALK_UP } else { 0 }).to_be_bytes();
+        Self { public: fresh_public(&secret), key: me.card().key.0, home, county }.masked(&shared, to)
     }
 
     /// The card that it claims, and whether that is a walk-up identity.
     pub fn lift(self, me: &Identity) -> Option<(Card, bool)> {
         let shared = agree(&Secret(me.signing.to_scalar_bytes()), self.public)?;
-        let Self { key, home, .. } = self.masked(&shared, &me.card().key);
-        let home = u16::from_be_bytes(home);
-        Some((Card { key: ResidentKey(key), home: NodeId::numbered(home & !WALK_UP) }, home & WALK_UP != 0))
+        let Self { key, home, county, .. } = self.masked(&shared, &me.card().key);
+        let [county, number] = [county.unwrap_or_default(), home].map(u16::from_be_bytes);
+        let home = NodeId::from_parts(county, number & !WALK_UP);
+        Some((Card { key: ResidentKey(key), home }, number & WALK_UP != 0))
+    }
+
+    pub fn with_county(self, county: Option<[u8; 2]>) -> Self {
+        Self { county, ..self }
     }
 
     fn masked(mut self, shared: &Secret, to: &ResidentKey) -> Self {
-        let mut mask = [0; 34];
+        let mut mask = [0; 36];
         let mut hasher = blake3::Hasher::new_derive_key("harbor veil mask 1");
         hasher.update(&shared.0).update(&self.public).update(&to.0).finalize_xof().fill(&mut mask);
-        self.key.iter_mut().chain(&mut self.home).zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        let card = self.key.iter_mut().chain(&mut self.home).chain(self.county.iter_mut().flatten());
+        card.zip(mask).for_each(|(byte, mask)| *byte ^= mask);
         self
     }
 }

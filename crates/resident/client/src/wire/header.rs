@@ -16,6 +16,8 @@ const EXTRAS: u8 = 0xE0;
 const VERSION_2: u8 = 0xE0;
 /// After `VERSION_2`, comes before the forms that have the recipient's handle in place of a veil.
 const UNVEILED: u8 = 0x00;
+/// After `VERSION_2`: the masked code of the sender's county, and then a form that has a veil.
+const ABROAD: u8 = 0x41;
 /// After `VERSION_2`, stands for `EXTRAS` where an aside is among them.
 const ASIDE: u8 = 0x20;
 /// After `VERSION_2`, stands for either where a branch of version 4 follows. Its five low bits say which extras there are.
@@ -158,10 +160,15 @@ impl Header {
         };
         let is_new = form == VERSION_2;
         let form = if is_new { take(bytes)? } else { form };
+        let county = (is_new && form == ABROAD).then(|| take(bytes)).transpose()?;
+        let form = match county {
+            Some(_) => Some(take(bytes)?).filter(|&form| form >= HANDSHAKE).ok_or(Discard::Malformed)?,
+            None => form,
+        };
         let is_unveiled = is_new && form == UNVEILED;
         let take_sender = |bytes: &mut &[u8]| match (is_unveiled, is_new) {
             (true, _) => take(bytes).map(Sender::Known),
-            (_, true) => take(bytes).map(Sender::Veiled),
+            (_, true) => take(bytes).map(|veil: Veil| Sender::Veiled(veil.with_county(county))),
             _ => take(bytes).map(Sender::Clear),
         };
         let form = match if is_unveiled { take(bytes)? } else { form } {
@@ -217,6 +224,9 @@ pub(super) fn take_number(bytes: &mut &[u8]) -> Result<u32, Discard> {
 
 fn put_sender(bytes: &mut Vec<u8>, form: u8, from: Sender) {
     match from {
+        Sender::Veiled(veil @ Veil { county: Some(code), .. }) => {
+            put(bytes, &(VERSION_2, ABROAD, code, form, veil))
+        }
         Sender::Veiled(veil) => put(bytes, &(VERSION_2, form, veil)),
         Sender::Clear(card) => put(bytes, &(form, card)),
         Sender::Known(handle) => put(bytes, &(VERSION_2, UNVEILED, form, handle)),

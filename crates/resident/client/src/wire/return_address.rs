@@ -14,6 +14,8 @@ const SHORT_HANDLES: u32 = 16;
 /// In a long address, above the flags of the other extras.
 const LONG_WALK_UP: u8 = 1 << 4;
 const LONG_ASIDE: u8 = 1 << 5;
+/// The code of the home's county follows the flags.
+const LONG_ABROAD: u8 = 1 << 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReturnAddress {
@@ -38,7 +40,10 @@ impl ReturnAddress {
         } else {
             let aside = if extras & Extras::ASIDE != 0 { LONG_ASIDE } else { 0 };
             let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | aside | (extras % Extras::ASIDE);
-            put(&mut bytes, &((LONG | home.number()).to_be_bytes(), flags, handle, series, number));
+            bytes.extend((LONG | home.number()).to_be_bytes());
+            bytes.push(flags | if home.is_abroad() { LONG_ABROAD } else { 0 });
+            bytes.extend(home.county().into_iter().flat_map(|code| code.0.get().to_be_bytes()));
+            put(&mut bytes, &(handle, series, number));
         }
         bytes
     }
@@ -58,9 +63,11 @@ impl ReturnAddress {
                 extras: 0,
             });
         }
-        let (flags, handle, series): (u8, _, _) = take(bytes)?;
+        let flags: u8 = take(bytes)?;
+        let county = if flags & LONG_ABROAD == 0 { 0 } else { u16::from_be_bytes(take(bytes)?) };
+        let (handle, series) = take(bytes)?;
         Ok(Self {
-            mailbox: mailbox(word & !LONG),
+            mailbox: Mailbox { home: NodeId::from_parts(county, word & !LONG), hint },
             is_walk_up: flags & LONG_WALK_UP != 0,
             handle,
             series,

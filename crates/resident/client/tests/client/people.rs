@@ -23,7 +23,7 @@ fn a_card_is_good_only_in_its_own_region() {
     let check = |operator, home| card.check(&OperatorId([operator; 32]), &region(home));
     assert!(card.is_walk_up && check(1, "quay") == Ok(card.card));
     assert_eq!([check(2, "quay"), check(1, "pier")], [Err(CardError::OtherRegion); 2]);
-    assert_eq!(card.to_string().replacen('2', "3", 1).parse::<PrintedCard>(), Err(CardError::Version));
+    assert_eq!(card.to_string().replacen('3', "4", 1).parse::<PrintedCard>(), Err(CardError::Version));
 }
 
 #[test]
@@ -47,13 +47,13 @@ fn a_walk_up_identity_is_marked_by_its_first_message() {
 fn a_card_survives_retyping_but_no_mistake() {
     let card = printed(identity(A).card().key, false);
     let text = card.to_string();
-    assert_eq!(text.len(), 72);
+    assert_eq!(text.len(), 80);
     assert_eq!(format!(" {}-\r\n{} ", &text[..30], &text[30..].to_lowercase()).parse(), Ok(card));
     assert_eq!("hello".parse::<PrintedCard>(), Err(CardError::Prefix));
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     for _ in 0..5000 {
         let mut letters: Vec<char> = text.chars().collect();
-        letters[rng.random_range(0..72)] =
+        letters[rng.random_range(0..80)] =
             if rng.random() { rng.random_range('0'..='Z') } else { rng.random() };
         letters.truncate(rng.random_range(0..200));
         let typed: String = letters.into_iter().collect();
