@@ -104,7 +104,14 @@ impl Run {
         if layout.has_apps {
             watcher(News::Stage(Stage::MakingApps));
             history = Some(HistoryWriter::create(&options.out, &scenario.residents)?);
-            towns = Some(Town::found(scenario, &division, options.seed, shards, clock.now())?);
+            towns = Some(Town::found(
+                scenario,
+                &division,
+                options.seed,
+                shards,
+                |who| Some(who.index() % shards),
+                clock.now(),
+            )?);
         }
         watcher(News::Stage(Stage::Starting));
         let script = Script::new(scenario.timeline()?).peekable();

@@ -6,6 +6,7 @@
 //!
 //! A town's time is Unix time, and true. So are its apps' clocks, unless it is given [`Devices`].
 
+mod app;
 mod bulletins;
 mod calls;
 mod charter;
@@ -22,6 +23,7 @@ mod town;
 
 use std::sync::LazyLock;
 
+pub use app::App;
 pub use charter::{lab_plans, operator};
 pub use devices::{ClockStep, Devices};
 pub use ending::Ending;

@@ -33,6 +33,23 @@ pub struct UserAction {
     pub(crate) task: Task,
 }
 
+impl UserAction {
+    /// The resident goes out of every node's reach.
+    pub fn leave(resident: ResidentId) -> Self {
+        Self { resident, task: Task::Move(None) }
+    }
+
+    /// The node that the resident goes to.
+    pub fn destination(&self) -> Option<NodeId> {
+        if let Task::Move(to) = self.task { to } else { None }
+    }
+
+    /// Each plan follows from the one before, so shards must take turns at these.
+    pub fn signs_plan(&self) -> bool {
+        matches!(self.task, Task::Publish(_))
+    }
+}
+
 pub(crate) enum Task {
     Send { id: MessageId, to: ResidentId, body: Body, lifetime: Duration },
     Call { id: MessageId, words: Body },

@@ -3,28 +3,22 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use bytes::Bytes;
 use harbor_bundle::app::{BulletinRequest, Packet, Refusal, ToApp, ToNode};
 use harbor_bundle::{BundleId, Instant, ResidentKey};
-use harbor_client::{
-    CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, MessageId as Label, Stats,
-};
+use harbor_client::{CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, Stats};
 use harbor_region::{CountyCode, Division, NodeId};
 use harbor_scenario::{MessageId, Place, Reason, ResidentId, Scenario, What};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::app::{App, Apps, Backup};
 use crate::bulletins::Bulletins;
 use crate::calls::{self, CallIds};
 use crate::devices::Clocks;
-use crate::dispatcher::Dispatcher;
 use crate::note::Sight;
 use crate::script::Task;
 use crate::{Devices, Note, UserAction, founding};
-
-/// A timeline's id is its own label if it is a number below this. Others are numbered from here.
-const FIRST_LISTED_LABEL: u64 = 1 << 63;
 
 /// Everyone's contact card.
 struct Directory {
@@ -46,24 +40,6 @@ impl Directory {
     }
 }
 
-struct App {
-    resident: ResidentId,
-    client: Client,
-    at: Option<NodeId>,
-    /// Set while its link is open. Each opening takes a new one, so that stale packets find nobody.
-    slot: Option<u32>,
-    timer: Option<Instant>,
-    awaits_drive: bool,
-    /// They are off shift while the app is at no node.
-    dispatcher: Option<Box<Dispatcher>>,
-}
-
-#[derive(Clone)]
-struct Backup {
-    storage: MemoryStorage,
-    unsettled: Vec<Label>,
-}
-
 #[derive(Clone, Default)]
 struct Link {
     is_open: bool,
@@ -73,10 +49,9 @@ struct Link {
 /// The driver gives each shard one connection to each node, and all its apps there share it.
 /// Give it any number of inputs, call `drive`, and poll until `None`. Call `drive` at `deadline` too.
 pub struct Town {
-    shards: usize,
     directory: Arc<Directory>,
     division: Arc<Division>,
-    apps: Vec<App>,
+    apps: Apps,
     /// By node.
     links: Vec<Link>,
     slots: FxHashMap<u32, usize>,
@@ -84,32 +59,25 @@ pub struct Town {
     timers: BTreeSet<(Instant, usize)>,
     awaiting_drive: Vec<usize>,
     unattached: FxHashSet<usize>,
-    backups: FxHashMap<usize, Backup>,
-    /// The plans that the operator has given to apps, which offer them wherever they attach.
-    published: FxHashMap<usize, Bytes>,
-    listed_ids: Vec<MessageId>,
-    /// Each with its app.
-    unsettled: FxHashMap<Label, usize>,
     /// The counters of apps that have since restarted.
     earlier_stats: Stats,
     /// The true time of the latest input.
     now: Instant,
     clocks: Option<Clocks>,
     untold: Vec<ResidentId>,
-    /// The calls that desks have given back to restored apps, under labels that no timeline has.
-    recalled: FxHashSet<Label>,
     rng: ChaCha8Rng,
     packets: VecDeque<(NodeId, Packet<ToNode>)>,
     notes: VecDeque<Note>,
 }
 
 impl Town {
-    /// Makes every app, with keys from the seed, on all cores. Resident `i` is in shard `i % shards`.
+    /// Makes every app, with keys from the seed, on all cores. An app that has no shard is left to another machine.
     pub fn found(
         scenario: &Scenario,
         division: &Arc<Division>,
         seed: u64,
         shards: usize,
+        shard_of: impl Fn(ResidentId) -> Option<usize>,
         now: Instant,
     ) -> Result<Vec<Self>, Error> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -133,47 +101,33 @@ impl Town {
             stand_ins: RwLock::default(),
         });
         let empty = |_| Self {
-            shards,
             directory: Arc::clone(&directory),
             division: Arc::clone(division),
-            apps: Vec::with_capacity(clients.len().div_ceil(shards)),
+            apps: Apps::default(),
             links: vec![Link::default(); scenario.region.nodes.len()],
             slots: FxHashMap::default(),
             last_slot: 0,
             timers: BTreeSet::new(),
             awaiting_drive: Vec::new(),
             unattached: FxHashSet::default(),
-            backups: FxHashMap::default(),
-            published: FxHashMap::default(),
-            listed_ids: Vec::new(),
-            unsettled: FxHashMap::default(),
             earlier_stats: Stats::default(),
             now,
             clocks: None,
             untold: Vec::new(),
-            recalled: FxHashSet::default(),
             rng: ChaCha8Rng::from_seed(rng.random()),
             packets: VecDeque::new(),
             notes: VecDeque::new(),
         };
         let mut towns: Vec<_> = (0..shards).map(empty).collect();
         for (resident, client) in (0..).map(ResidentId).zip(clients) {
-            let town = &mut towns[resident.index() % shards];
-            let (app, home) = (town.apps.len(), scenario.residents[resident.index()].home);
+            let Some(town) = shard_of(resident).map(|shard| &mut towns[shard]) else { continue };
+            let (app, home) = (resident.index(), scenario.residents[resident.index()].home);
             let at = Some(home).filter(|_| !newcomers.contains(&resident));
             if at.is_some() {
                 town.links[home.index()].apps.insert(app);
                 town.unattached.insert(app);
             }
-            town.apps.push(App {
-                resident,
-                client,
-                at,
-                slot: None,
-                timer: None,
-                awaits_drive: false,
-                dispatcher: Dispatcher::of(scenario, resident),
-            });
+            town.apps.0.insert(app, Box::new(App::new(scenario, resident, client, at)));
         }
         Ok(towns)
     }
@@ -185,7 +139,9 @@ impl Town {
             return Ok(());
         }
         self.clocks = Some(Clocks::new(devices.clock_steps, zero));
-        (0..self.apps.len()).try_for_each(|app| self.restart(app, None))
+        BTreeSet::from_iter(self.apps.0.keys().copied())
+            .into_iter()
+            .try_for_each(|app| self.restart(app, None))
     }
 
     /// Only devices with clocks of their own need this, before [`Self::handle_link`].
@@ -201,8 +157,9 @@ impl Town {
     /// If this packet tells an app that a message or a call of its own is saved, which one, and in which bundle.
     pub fn saved_by(&self, packet: &Packet<ToApp>) -> Option<(MessageId, BundleId)> {
         let ToApp::Saved(bundle) = packet.body else { return None };
-        let label = self.apps[*self.slots.get(&packet.slot)?].client.message_in(bundle)?;
-        (!self.recalled.contains(&label)).then(|| (self.id(label), bundle))
+        let app = &self.apps[*self.slots.get(&packet.slot)?];
+        let label = app.client.message_in(bundle)?;
+        (!app.recalled.contains(&label)).then(|| (app.id(label), bundle))
     }
 
     /// The plans as they were when the run began.
@@ -243,7 +200,7 @@ impl Town {
     }
 
     pub fn act(&mut self, now: Instant, user_action: UserAction) -> Result<(), Error> {
-        let app = user_action.resident.index() / self.shards;
+        let app = user_action.resident.index();
         self.now = now;
         let own = self.own_time(app);
         if !matches!(user_action.task, Task::Send { .. }) {
@@ -254,16 +211,14 @@ impl Town {
             Task::Send { id, to, body, lifetime } => {
                 let card = self.directory.cards[to.index()];
                 let to = Card { home: self.division.seen_from(self.county_of(app), card.home), ..card };
-                let draft = Draft { id: self.label(id), to, body, lifetime };
-                self.unsettled.insert(draft.id, app);
+                let draft = Draft { id: self.apps[app].begin(id), to, body, lifetime };
                 self.touch(app).send(own, draft)?;
             }
             Task::Call { id, words } => {
-                let (id, who) = (self.label(id), user_action.resident);
+                let (id, who) = (self.apps[app].begin(id), user_action.resident);
                 let near = self.apps[app].at.unwrap_or(self.directory.cards[who.index()].home);
                 let near = self.division.part_of(near).plan.region.node(self.division.seat(near).id);
                 let draft = calls::draft(id, words, (who, &self.directory.names[who.index()]), near);
-                self.unsettled.insert(id, app);
                 self.touch(app).call(own, draft)?;
             }
             Task::Move(to) => {
@@ -281,7 +236,7 @@ impl Town {
             }
             Task::Publish(revoke) => {
                 let signed = self.directory.bulletins.sign_plan(&self.division, self.county_of(app), &revoke);
-                self.published.insert(app, signed);
+                self.apps[app].published = Some(signed);
                 self.offer_plan(app);
             }
             Task::Restart => self.restart(app, None)?,
@@ -289,6 +244,19 @@ impl Town {
             Task::Restore => self.restore(now, app)?,
         }
         Ok(())
+    }
+
+    /// Gives up an app for another shard. It must be at no node, and have been driven since it left.
+    pub fn let_go(&mut self, resident: ResidentId) -> Box<App> {
+        let mut app = self.apps.take(resident.index());
+        app.timer.take().inspect(|&due| _ = self.timers.remove(&(due, resident.index())));
+        self.unattached.remove(&resident.index());
+        app
+    }
+
+    /// The app rests until its resident does something.
+    pub fn take_in(&mut self, app: Box<App>) {
+        self.apps.0.insert(app.resident.index(), app);
     }
 
     pub fn drive(&mut self, now: Instant) -> Result<(), Error> {
@@ -322,7 +290,7 @@ impl Town {
 
     /// The counters of all apps, over all their restarts.
     pub fn stats(&self) -> Stats {
-        self.apps.iter().map(|app| app.client.stats()).chain([&self.earlier_stats]).sum()
+        self.apps.0.values().map(|app| app.client.stats()).chain([&self.earlier_stats]).sum()
     }
 
     /// While an app is abroad, its county and its node's.
@@ -380,35 +348,31 @@ impl Town {
     }
 
     fn offer_plan(&mut self, app: usize) {
-        if let (App { at: Some(node), slot: Some(slot), .. }, Some(signed)) =
-            (&self.apps[app], self.published.get(&app))
-        {
+        if let App { at: Some(node), slot: Some(slot), published: Some(signed), .. } = &self.apps[app] {
             let body = ToNode::Bulletin(BulletinRequest::Publish(signed.clone()));
             self.packets.push_back((*node, Packet { slot: *slot, body }));
         }
     }
 
     fn back_up(&mut self, at: Instant, app: usize) {
-        let App { resident, client, .. } = &self.apps[app];
-        let unsettled = self.unsettled.iter().filter(|(_, of)| **of == app).map(|(&id, _)| id).collect();
-        self.backups.insert(app, Backup { storage: client.storage().clone(), unsettled });
+        let App { resident, client, unsettled, backup, .. } = &mut self.apps[app];
+        *backup = Some(Box::new(Backup { storage: client.storage().clone(), unsettled: unsettled.clone() }));
         let sight = Sight::Other(What::BackupApp(*resident));
         self.notes.push_back(Note { at, settles: false, unsettles: 0, sight });
     }
 
     /// The app must settle again whatever it has settled since its backup.
     fn restore(&mut self, at: Instant, app: usize) -> Result<(), Error> {
-        let Some(backup) = self.backups.get(&app).cloned() else { return self.restart(app, None) };
-        let reopened = backup.unsettled.iter().filter(|&&id| self.unsettled.insert(id, app).is_none());
+        let Some(backup) = self.apps[app].backup.clone() else { return self.restart(app, None) };
+        let reopened = backup.unsettled.iter().filter(|&&id| self.apps[app].unsettled.insert(id)).count();
         let sight = Sight::Other(What::RestoreApp(self.apps[app].resident));
-        self.notes.push_back(Note { at, settles: false, unsettles: reopened.count() as u64, sight });
+        self.notes.push_back(Note { at, settles: false, unsettles: reopened as u64, sight });
         self.restart(app, Some(backup.storage))
     }
 
     fn restart(&mut self, app: usize, backup: Option<MemoryStorage>) -> Result<(), Error> {
         self.leave(app);
-        // The last app stands in while this one is taken apart.
-        let (mut taken, last) = (self.apps.swap_remove(app), self.apps.len());
+        let mut taken = self.apps.take(app);
         self.earlier_stats = [&self.earlier_stats, taken.client.stats()].into_iter().sum();
         let (identity, storage) = taken.client.into_parts();
         let is_told = backup.is_some() && !self.untold.contains(&taken.resident);
@@ -417,8 +381,7 @@ impl Town {
             Some(reading) => Client::open_on_device(identity, storage, seed, reading)?,
             None => Client::open(identity, storage, seed, self.now)?,
         };
-        self.apps.push(taken);
-        self.apps.swap(app, last);
+        self.apps.0.insert(app, taken);
         let own = self.own_time(app);
         let plan = Arc::clone(&self.division.parts[self.county_of(app)].plan);
         self.apps[app].client.set_plan(own, plan)?;
@@ -472,19 +435,20 @@ impl Town {
 
     /// `None` for an event that the history has no line for.
     fn note(&mut self, at: Instant, to: ResidentId, event: Event) -> Option<()> {
+        let app = &mut self.apps[to.index()];
         let settles = match event {
             Event::Refused { id, .. }
             | Event::Delivered { id }
             | Event::Expired { id, .. }
             | Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
-                self.unsettled.remove(&id).is_some()
+                app.unsettled.remove(&id)
             }
             _ => false,
         };
         let place = |from, pos| Some(Place { from: self.directory.owner(&from)?, to, pos });
         let mut add = |sight| self.notes.push_back(Note { at, settles, unsettles: 0, sight });
         let what = match event {
-            Event::Accepted { id, pos } => What::Accepted { id: self.id(id), pos },
+            Event::Accepted { id, pos } => What::Accepted { id: app.id(id), pos },
             Event::Refused { id, refusal } => {
                 let (reason, retry_after) = match refusal {
                     Refusal::Overload { retry_after } => (Reason::Overload, Some(retry_after)),
@@ -492,10 +456,10 @@ impl Town {
                     Refusal::TooLarge { .. } => (Reason::Overload, None),
                     Refusal::Invalid => (Reason::Invalid, None),
                 };
-                What::Refused { id: self.id(id), reason, retry_after }
+                What::Refused { id: app.id(id), reason, retry_after }
             }
-            Event::Delivered { id } => What::Delivered { id: self.id(id) },
-            Event::Expired { id, pos } => What::Expired { id: self.id(id), pos },
+            Event::Delivered { id } => What::Delivered { id: app.id(id) },
+            Event::Expired { id, pos } => What::Expired { id: app.id(id), pos },
             Event::Shown { from, pos, body, .. } => {
                 return place(from, pos).map(|it| add(Sight::Shown(it, body)));
             }
@@ -508,7 +472,7 @@ impl Town {
                     .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Missing(it)))));
             }
             Event::Overdue { id, lateness } if !lateness.is_reported() => {
-                What::Overdue { id: self.id(id), is_so: lateness.overdue_by().is_some() }
+                What::Overdue { id: app.id(id), is_so: lateness.overdue_by().is_some() }
             }
             Event::GapOverdue { from, mut positions, lateness }
                 if self.clocks.is_some() && !lateness.is_reported() =>
@@ -517,7 +481,7 @@ impl Town {
                 return positions.try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(line(it)))));
             }
             Event::Alert(signed) => self.directory.bulletins.line(to, &signed)?,
-            Event::Withheld { id } => What::Withheld { id: self.id(id) },
+            Event::Withheld { id } => What::Withheld { id: app.id(id) },
             Event::Vacant { from, mut positions } => {
                 return positions
                     .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Vacant(it)))));
@@ -530,13 +494,13 @@ impl Town {
             Event::Forked { from, pos } => What::Forked(place(from, pos)?),
             Event::Restored { contact } => What::Restored { from: self.directory.owner(&contact)?, to },
             Event::Call(CallEvent::Recalled { draft, .. }) => {
-                self.recalled.insert(draft.id);
+                app.recalled.push(draft.id);
                 return None;
             }
-            Event::Call(CallEvent::Progress { id, .. }) if self.recalled.contains(&id) => return None,
-            Event::Call(CallEvent::Sealed { id, .. }) if self.recalled.contains(&id) => return None,
+            Event::Call(CallEvent::Progress { id, .. }) if app.recalled.contains(&id) => return None,
+            Event::Call(CallEvent::Sealed { id, .. }) if app.recalled.contains(&id) => return None,
             Event::Call(CallEvent::Sealed { id, call }) => {
-                self.directory.calls.add(call, self.id(id));
+                self.directory.calls.add(call, app.id(id));
                 return None;
             }
             Event::Call(CallEvent::Shown(shown)) => {
@@ -547,7 +511,7 @@ impl Town {
                     .map(|id| add(Sight::Called(id, to, shown.words)));
             }
             Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
-                What::Answered { id: self.id(id) }
+                What::Answered { id: app.id(id) }
             }
             Event::Aliased { stand_in, .. } => {
                 self.directory.stand_ins.write().unwrap_or_else(PoisonError::into_inner).insert(stand_in, to);
@@ -557,22 +521,5 @@ impl Town {
         };
         self.notes.push_back(Note { at, settles, unsettles: 0, sight: Sight::Other(what) });
         Some(())
-    }
-
-    fn label(&mut self, id: MessageId) -> Label {
-        match id {
-            MessageId::Number(number) if number < FIRST_LISTED_LABEL => Label(number),
-            other => {
-                self.listed_ids.push(other);
-                Label(FIRST_LISTED_LABEL + self.listed_ids.len() as u64 - 1)
-            }
-        }
-    }
-
-    fn id(&self, Label(label): Label) -> MessageId {
-        match label.checked_sub(FIRST_LISTED_LABEL) {
-            Some(place) => self.listed_ids[place as usize].clone(),
-            None => MessageId::Number(label),
-        }
     }
 }

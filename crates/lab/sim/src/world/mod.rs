@@ -71,7 +71,8 @@ impl<'a> World<'a> {
         let (region, mut rng) = (&scenario.region, ChaCha8Rng::seed_from_u64(options.seed));
         let apps_seed = rng.random();
         let division = Arc::new(harbor_town::lab_plans(scenario, apps_seed, rng.random()));
-        let mut town = Town::found(scenario, &division, apps_seed, 1, unix_time(Instant::ZERO))?.remove(0);
+        let mut town =
+            Town::found(scenario, &division, apps_seed, 1, |_| Some(0), unix_time(Instant::ZERO))?.remove(0);
         town.set_devices(options.devices.clone(), unix_time(ZERO))?;
         let installed =
             Vec::from_iter(division.parts.iter().map(|it| Edition::new(it.signed().into(), it.plan.clone())));
