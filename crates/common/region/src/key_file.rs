@@ -40,7 +40,7 @@ pub struct Roll {
 impl Roll {
     pub fn of(plan: &Plan) -> Self {
         Self {
-            nodes: plan.keys.iter().flatten().map(|key| key.0).collect(),
+            nodes: plan.region.node_ids().filter_map(|node| Some(plan.peer_key(node)?.0)).collect(),
             desks: plan.region.desks.iter().map(|desk| desk.key).collect(),
             alerters: plan.region.alerters.iter().map(|alerter| alerter.key).collect(),
         }

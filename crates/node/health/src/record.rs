@@ -11,6 +11,12 @@ const COUNT_BASE: f64 = 1.07;
 const EXACT_COUNTS: u8 = 16;
 const NO_BATTERY: u8 = 0x7F;
 const DRAINING: u8 = 0x80;
+/// In the byte of the disk. A count and that many backlogs then follow the fixed bytes, and no exact counts do.
+const HAS_BACKLOGS: u8 = 0x80;
+const DISK_BYTE: usize = 11;
+/// An item's length has five bits.
+const LARGEST_BYTES: usize = 31;
+const MOST_BACKLOGS: usize = (LARGEST_BYTES - FIXED_BYTES - 1) / 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Record {
@@ -33,6 +39,8 @@ pub struct Record {
     pub hindrance: u8,
     /// A bit for each of its first 64 links, in the plan's order.
     pub links_down: u64,
+    /// The bundles that wait for other counties, the most first, each after its row's place in the plan. The rest are zeros.
+    pub backlogs: [(u8, u32); MOST_BACKLOGS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +84,14 @@ impl Record {
         (0..u64::BITS).zip(are_down).fold(0, |bits, (place, is_down)| bits | u64::from(is_down) << place)
     }
 
+    pub fn largest_backlogs(all: impl Iterator<Item = (usize, u64)>) -> [(u8, u32); MOST_BACKLOGS] {
+        let mut all = Vec::from_iter(
+            all.filter(|it| it.1 > 0).map(|(row, count)| (row as u8, grow(shrink(count)) as u32)),
+        );
+        all.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        std::array::from_fn(|place| all.get(place).copied().unwrap_or_default())
+    }
+
     /// By the link's place among this node's. `None` past those that a record tells of.
     pub fn is_link_down(&self, place: usize) -> Option<bool> {
         Some(self.links_down.checked_shr(place.try_into().ok()?)? & 1 == 1)
@@ -90,7 +106,7 @@ impl Record {
         });
         let [emergencies, waiting, uptime] =
             [self.emergencies, self.waiting, self.uptime.as_secs() / 60].map(shrink);
-        let (troubles, duty, disk) = (self.troubles, self.duty_percent, self.disk_percent);
+        let (troubles, duty, disk) = (self.troubles, self.duty_percent, self.disk_percent.min(100));
         let fixed: [u8; FIXED_BYTES] = [
             VERSION,
             release[0],
@@ -108,6 +124,14 @@ impl Record {
             uptime,
         ];
         let mut bytes = [&fixed[..], &[self.hindrance], &self.links_down.to_le_bytes()].concat();
+        if self.backlogs[0].1 > 0 {
+            bytes.truncate(brief(&bytes).len());
+            let told = self.backlogs.iter().filter(|it| it.1 > 0).take((LARGEST_BYTES - bytes.len() - 1) / 2);
+            let told = Vec::from_iter(told.map(|&(row, count)| [row, shrink(count.into())]));
+            bytes[DISK_BYTE] |= HAS_BACKLOGS;
+            bytes.splice(FIXED_BYTES..FIXED_BYTES, [&[told.len() as u8], told.as_flattened()].concat());
+            return bytes;
+        }
         let counts = [self.emergencies, self.waiting];
         if [emergencies, waiting].map(grow) == counts {
             return brief(&bytes).to_vec();
@@ -141,6 +165,10 @@ impl Record {
             return None;
         };
         let release = u16::from_be_bytes([r0, r1]);
+        let (told, tail) = match tail.split_first().filter(|_| disk & HAS_BACKLOGS != 0) {
+            Some((&count, rest)) => rest.split_at_checked(2 * usize::from(count))?,
+            None => (&[][..], tail),
+        };
         let (tail, exact) = tail.split_at(tail.len().min(BRIEF_BYTES - FIXED_BYTES));
         let [emergencies, waiting] = match *exact.as_chunks().0 {
             [emergencies, waiting] => [emergencies, waiting].map(|count| u32::from_be_bytes(count).into()),
@@ -154,7 +182,10 @@ impl Record {
             emergencies,
             waiting,
             duty_percent: duty,
-            disk_percent: disk,
+            disk_percent: disk & !HAS_BACKLOGS,
+            backlogs: Self::largest_backlogs(
+                told.as_chunks().0.iter().map(|&[row, count]| (row.into(), grow(count))),
+            ),
             battery: (percent <= 100).then_some(Battery { percent, is_draining: battery & DRAINING != 0 }),
             uptime: Duration::from_secs(60 * grow(uptime)),
             hindrance: tail.first().copied().unwrap_or(0),
@@ -173,7 +204,9 @@ impl Record {
 /// A record as it goes where room is scarce: with rounded counts, and no zeros at its end.
 pub(crate) fn brief(bytes: &[u8]) -> &[u8] {
     let mut bytes = match bytes {
-        [VERSION, ..] => &bytes[..bytes.len().min(BRIEF_BYTES)],
+        [VERSION, ..] if bytes.get(DISK_BYTE).is_some_and(|disk| disk & HAS_BACKLOGS == 0) => {
+            &bytes[..bytes.len().min(BRIEF_BYTES)]
+        }
         _ => return bytes,
     };
     while bytes.len() > FIXED_BYTES
@@ -208,6 +241,18 @@ mod tests {
     }
 
     #[test]
+    fn the_largest_backlogs_for_other_counties_take_the_room_that_is_left() {
+        let backlogs = Record::largest_backlogs((0..12).zip(0..));
+        for (links_down, told) in [(0, 8), (1, 7), (u64::MAX, 3)] {
+            let mut record = Record { backlogs, links_down, disk_percent: 100, ..Record::default() };
+            let bytes = record.encode();
+            record.backlogs[told..].fill((0, 0));
+            assert!(bytes.len() <= LARGEST_BYTES && backlogs[0] == (11, 11));
+            assert_eq!(Record::decode(brief(&bytes)), Some(record));
+        }
+    }
+
+    #[test]
     fn version_4_keeps_its_bytes_and_counts_stay_within_4_percent() {
         let record = Record {
             release: [0, 2, 1],
@@ -221,6 +266,7 @@ mod tests {
             uptime: Duration::from_secs(300),
             hindrance: 3,
             links_down: 0x0102,
+            backlogs: Default::default(),
         };
         let bytes = [4, 0, 0x81, 0x67, 0x89, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5, 3, 2, 1];
         assert_eq!((record.encode(), Record::decode(&bytes)), (bytes.to_vec(), Some(record)));

@@ -33,6 +33,7 @@ pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime
         battery: machine.battery,
         uptime,
         hindrance: machine.hindrance,
+        backlogs: Default::default(),
         links_down: Record::link_bits(status.links.iter().map(|link| !link.up)),
     }
 }

@@ -52,8 +52,10 @@ impl<'a> Survey<'a> {
         }
         let is_held = answers.iter().any(|answer| answer.held_serial == Some(plan.serial));
         let rollout = Rollout::of(plan, earlier, &nodes, is_held);
-        let counts =
-            |it: &Sighting| !region.node(it.node).revoked || rollout.still_trusted.contains(&it.node);
+        let counts = |it: &Sighting| {
+            !region.is_guest(it.node)
+                && (!region.node(it.node).revoked || rollout.still_trusted.contains(&it.node))
+        };
         let is_live = Vec::from_iter(nodes.iter().map(|it| it.is_current() && counts(it)));
         for sighting in nodes.iter_mut().filter(|it| it.state <= State::Unreachable) {
             sighting.explain_silence(region, &is_live);

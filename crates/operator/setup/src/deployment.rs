@@ -1,5 +1,6 @@
 //! The operator's private folder: the signing key, the latest plan, and a folder for each node.
 
+mod counties;
 mod node_folders;
 mod node_keys;
 mod overruling;
@@ -44,6 +45,8 @@ pub struct Deployment {
     revoked: Vec<(Role, [u8; 32])>,
     /// For each node.
     revocations: Vec<Option<u32>>,
+    /// The other counties' plans that vouch for the next one.
+    treating: Vec<(OperatorId, Vec<u8>)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,6 +94,7 @@ impl Deployment {
             vouched: Vec::new(),
             revoked: Vec::new(),
             revocations: Vec::new(),
+            treating: Vec::new(),
         })
     }
 
@@ -125,10 +129,12 @@ impl Deployment {
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
     pub fn sign(&mut self, region: Region, options: SignOptions) -> anyhow::Result<u64> {
         if !options.overrule {
+            self.check_treaties(&region)?;
             self.check_copied_keys(&region)?;
             self.check_revocations(&region)?;
         }
         let serial = self.sign_region(region, options)?;
+        self.keep_their_plans()?;
         harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
         harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
         Ok(serial)
@@ -171,7 +177,7 @@ impl Deployment {
             }
         }
         for (id, node) in plan.region.node_ids().zip(&plan.region.nodes) {
-            let has_key = node.revoked || plan.key(id).is_some();
+            let has_key = node.revoked || plan.peer_key(id).is_some();
             ensure!(has_key, "node {} has no key yet; `harbor region keys` makes one", quoted(&node.name));
         }
         let signed = self.operator.sign(&plan);

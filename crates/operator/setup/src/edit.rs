@@ -1,5 +1,7 @@
 //! Changes the region file itself, and keeps its comments and layout.
 
+mod treaties;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -173,14 +175,18 @@ impl<'a> RegionFile<'a> {
         tables.get_mut(place.unwrap_or(tables.len() - 1)).with_context(|| format!("the {key} has no table"))
     }
 
-    /// A list that was typed inline, or as a lone table, is rewritten in the usual form.
     fn tables(&mut self, key: &str) -> &mut ArrayOfTables {
-        let key = as_typed(&self.document, key);
-        let item = &mut self.document[&key];
-        let tables = std::mem::take(item).into_array_of_tables();
-        *item = Item::ArrayOfTables(tables.unwrap_or_else(|lone| lone.into_table().into_iter().collect()));
-        item.as_array_of_tables_mut().expect("it was just made one")
+        tables_in(&mut self.document, key)
     }
+}
+
+/// A list that was typed inline, or as a lone table, is rewritten in the usual form.
+fn tables_in<'a>(table: &'a mut Table, key: &str) -> &'a mut ArrayOfTables {
+    let key = as_typed(table, key);
+    let item = &mut table[&key];
+    let tables = std::mem::take(item).into_array_of_tables();
+    *item = Item::ArrayOfTables(tables.unwrap_or_else(|lone| lone.into_table().into_iter().collect()));
+    item.as_array_of_tables_mut().expect("it was just made one")
 }
 
 fn as_typed(table: &Table, key: &str) -> String {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use harbor_config::Listen;
-use harbor_region::{ChannelId, Dialect, Modem, ModemKind, NodeKind, Port, Region};
+use harbor_region::{Channel, ChannelId, Dialect, Modem, ModemKind, NodeKind, Port, Region};
 
 use crate::import::OWN_WIFI;
 
@@ -71,9 +71,16 @@ fn free_addresses(region: &Region) -> impl Iterator<Item = String> + use<> {
 /// No port that the region has is changed. Only its builder knows the pins of a third SX1262, or of a second beside a
 /// board that holds one, so those are left for the audit to ask for.
 pub fn add_modems(region: &mut Region) {
+    add_modems_on(region, |_, _| true)
+}
+
+pub(crate) fn add_modems_on(region: &mut Region, is_wanted: impl Fn(&Region, &Channel) -> bool) {
     let built = Vec::from_iter(region.nodes.iter().map(|node| node.site.modems.len()));
     for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
         for member in &channel.members {
+            if region.is_guest(*member) || !is_wanted(region, channel) {
+                continue;
+            }
             let modems = &mut region.nodes[member.index()].site.modems;
             if modems.iter().any(|modem| modem.channel == id) {
                 continue;

@@ -33,7 +33,8 @@ impl Graph {
         for node in region.node_ids() {
             parts.add_node(Part::Node(node));
         }
-        let is_live = |node: &NodeId| !region.node(*node).revoked;
+        // A county's calls, alerts and plans never pass through another.
+        let is_live = |node: &NodeId| !region.node(*node).revoked && !region.is_guest(*node);
         let join = |parts: &mut UnGraph<_, _>, part, ends: &[NodeId]| {
             let hub = parts.add_node(part);
             parts.extend_with_edges(ends.iter().map(|&end| (hub, vertex(end))));

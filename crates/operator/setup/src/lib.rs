@@ -15,6 +15,7 @@ mod import;
 mod law;
 mod loopback;
 mod spectrum;
+mod treaty;
 mod tunings;
 
 pub use audit::{Audit, audit, unlawful};
@@ -27,4 +28,5 @@ pub use import::{Encoding, ImportOptions, Imported, import};
 pub use law::{Excess, excesses};
 pub use loopback::on_loopback;
 pub use spectrum::{on_free_frequency, reach_km};
+pub use treaty::{Agreed, Standing, Terms, Theirs, agree, changed_borders, crossings, end_treaty};
 pub use tunings::{Frequency, Setting, Spectrum, range_scale, tune};

@@ -1,7 +1,7 @@
 //! What a plan remembers of those before it. The operator's folder can be restored from a backup, so each node and app
 //! checks a new plan against its own, and a key that was revoked or replaced never comes back.
 //!
-//! A desk or an alerter that is only left out may come back. Each such *absence* leaves a mark among the retired keys, so
+//! A desk, an alerter or a guest that is only left out may come back. Each such *absence* leaves a mark among the retired keys, so
 //! that a plan which knows nothing of it is still refused.
 
 use std::collections::BTreeSet;
@@ -34,6 +34,8 @@ pub enum Role {
     Node,
     Desk,
     Alerter,
+    /// Another county's node at a border.
+    Guest,
 }
 
 /// A key that a plan trusts.
@@ -49,6 +51,7 @@ impl Role {
             Self::Node => "node",
             Self::Desk => "desk",
             Self::Alerter => "alerter",
+            Self::Guest => "guest",
         }
     }
 
@@ -140,8 +143,10 @@ impl Plan {
         if accounted_from(own) < accounted_from(copied) {
             let kept = copied.trusted_prints();
             let is_noted = |holder: &Holder| copied.past.retired.contains(&own.past.next_absence(holder));
-            let staff =
-                own.trusted().filter(|it| it.role != Role::Node && !is_noted(it)).map(|it| it.print());
+            let staff = own
+                .trusted()
+                .filter(|it| matches!(it.role, Role::Desk | Role::Alerter) && !is_noted(it))
+                .map(|it| it.print());
             self.past.retired.extend(staff.filter(|print| !kept.contains(print)));
         }
     }
@@ -212,7 +217,11 @@ impl Plan {
         let nodes = nodes.filter_map(|(node, key)| Some((Role::Node, &node.name, &key.as_ref()?.0)));
         let desks = region.desks.iter().map(|desk| (Role::Desk, &desk.name, &desk.key));
         let alerters = region.alerters.iter().map(|alerter| (Role::Alerter, &alerter.name, &alerter.key));
-        nodes.chain(desks).chain(alerters).map(|(role, name, key)| Holder { role, name, key })
+        let guests = region
+            .guests()
+            .iter()
+            .filter_map(|it| Some((Role::Guest, &region.node(it.node).name, &self.peer_key(it.node)?.0)));
+        nodes.chain(desks).chain(alerters).chain(guests).map(|(role, name, key)| Holder { role, name, key })
     }
 
     fn trusted_prints(&self) -> BTreeSet<Print> {

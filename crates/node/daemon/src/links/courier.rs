@@ -75,7 +75,8 @@ impl Courier {
         sleep(FIRST_PAUSE).await;
         loop {
             let setup = self.remote.ask(Event::Setup).await?;
-            let known = BTreeMap::from_iter(setup.dial.iter().chain(&setup.left_behind));
+            let mut known = BTreeMap::from_iter(setup.dial.iter().chain(&setup.left_behind));
+            known.retain(|&&link, _| setup.peer(link).is_none_or(|peer| !setup.plan.region.is_guest(peer)));
             if !known.is_empty() {
                 let status = self.remote.report().await?.node;
                 let newest = status.bulletins.newest_plan.unwrap_or(setup.plan.serial);

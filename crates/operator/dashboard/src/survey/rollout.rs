@@ -45,7 +45,7 @@ impl Rollout {
             let running = earlier.iter().find(|plan| plan.serial as u32 == running);
             let mut withdrawn = Vec::new();
             for node in region.node_ids().filter(|&node| region.node(node).revoked) {
-                if running.is_none_or(|running| running.key(node).is_some()) {
+                if running.is_none_or(|running| running.peer_key(node).is_some()) {
                     rollout.revoked.remove(&node);
                     rollout.still_trusted.extend(running.filter(|_| is_current).map(|_| node));
                     withdrawn.push(region.node(node).name.clone());
@@ -69,8 +69,9 @@ impl Rollout {
 /// The keys that `running` has and `plan` lacks, but for those of revoked nodes.
 fn other_withdrawn_keys(plan: &Plan, running: &Plan) -> Vec<String> {
     let (new, old) = (&plan.region, &running.region);
-    let renewed =
-        old.node_ids().filter(|&node| plan.key(node).zip(running.key(node)).is_some_and(|(a, b)| a != b));
+    let renewed = old
+        .node_ids()
+        .filter(|&node| plan.peer_key(node).zip(running.peer_key(node)).is_some_and(|(a, b)| a != b));
     let desks = old.desks.iter().filter(|desk| new.desks.iter().all(|kept| kept.key != desk.key));
     let alerters =
         old.alerters.iter().filter(|alerter| new.alerters.iter().all(|kept| kept.key != alerter.key));

@@ -44,7 +44,7 @@ impl<'a> Wiring<'a> {
                 let ways = self.words(near).filter(|&(link, peer, is_down)| {
                     is_down != Some(true) || self.is_coming_up(link, near, &nodes[peer.index()])
                 });
-                open.extend(ways.map(|(_, peer, _)| peer));
+                open.extend(ways.map(|(_, peer, _)| peer).filter(|&peer| !self.plan.region.is_guest(peer)));
             }
         }
         for it in nodes

@@ -101,8 +101,9 @@ impl Auditor<'_> {
         live.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Of the region's own nodes.
     fn those(&self, test: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        self.live(self.region.node_ids().filter(|&node| test(node)))
+        self.live(self.region.node_ids().filter(|&node| !self.region.is_guest(node) && test(node)))
     }
 
     fn desks(&mut self) {

@@ -26,7 +26,8 @@ impl Auditor<'_> {
             self.timing(channel, &on);
             self.dialects(id, channel, &on);
             let has_modem = |node| region.node(node).site.modems.iter().any(|modem| modem.channel == id);
-            modemless.extend(channel.members.iter().filter(|&&node| !has_modem(node)));
+            modemless
+                .extend(channel.members.iter().filter(|&&node| !has_modem(node) && !region.is_guest(node)));
         }
         self.warn_of(&self.live(modemless), "a channel has no [[node.modem]] at");
         let shares_a_port = |node| {

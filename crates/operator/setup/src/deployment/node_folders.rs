@@ -22,7 +22,10 @@ const MOST_COPIED_BYTES: usize = 256 << 20;
 
 impl Deployment {
     pub(super) fn write_nodes(&self, plan: &Plan, signed: &[u8]) -> anyhow::Result<()> {
-        let (nodes, first) = (Vec::from_iter(plan.region.node_ids()), OnceLock::<PathBuf>::new());
+        let (nodes, first) = (
+            Vec::from_iter(plan.region.node_ids().filter(|&id| !plan.region.is_guest(id))),
+            OnceLock::<PathBuf>::new(),
+        );
         let is_shared = nodes.len() * signed.len() > MOST_COPIED_BYTES;
         for_each_at_once(&nodes, |id| {
             let folder = self.node_folder(&plan.region.node(id).name);

@@ -23,7 +23,13 @@ impl Deployment {
         let renew: Result<Vec<_>, _> = renew.iter().map(|name| names.find(name)).collect();
         let (renew, mut wanting) = (renew.map_err(anyhow::Error::msg)?, Vec::new());
         for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
-            if renew.contains(&id.index()) || self.public_key(id, node)?.is_none() {
+            if region.is_guest(id) {
+                ensure!(
+                    !renew.contains(&id.index()),
+                    "{} is a guest, whose key only its own operator can renew",
+                    quoted(&node.name)
+                );
+            } else if renew.contains(&id.index()) || self.public_key(id, node)?.is_none() {
                 wanting.push(id);
             }
         }

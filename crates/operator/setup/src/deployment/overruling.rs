@@ -55,7 +55,7 @@ pub(super) fn strangers(plan: &Plan, own: Option<&Plan>, roll: Option<&Roll>) ->
     let roll = own.map(Roll::of).or(roll.cloned());
     let is_known = |holder: &Holder| match (&roll, holder.role) {
         (None, role) => role == Role::Node,
-        (Some(roll), Role::Node) => roll.nodes.contains(holder.key),
+        (Some(roll), Role::Node | Role::Guest) => roll.nodes.contains(holder.key),
         (Some(roll), Role::Desk) => roll.desks.contains(holder.key),
         (Some(roll), Role::Alerter) => roll.alerters.contains(holder.key),
     };
@@ -78,6 +78,13 @@ impl Draft {
     fn retain(&mut self, roll: Option<&Roll>) {
         self.region.desks.retain(|desk| roll.is_some_and(|roll| roll.desks.contains(&desk.key)));
         self.region.alerters.retain(|alerter| roll.is_some_and(|roll| roll.alerters.contains(&alerter.key)));
+        // `harbor region treaty` brings back those that are real.
+        for code in Vec::from_iter(self.region.counties().iter().map(|county| county.code)) {
+            crate::treaty::end(&mut self.region, code);
+        }
+        for guest in self.region.treaties.iter().flat_map(|treaties| &treaties.guests) {
+            self.region.nodes[guest.node.index()].revoked = true;
+        }
         for (node, key) in self.region.nodes.iter_mut().zip(&self.keys) {
             node.revoked |= key.is_some_and(|key| roll.is_none_or(|roll| !roll.nodes.contains(&key.0)));
         }

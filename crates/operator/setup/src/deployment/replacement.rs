@@ -121,6 +121,7 @@ impl Deployment {
             vouched: Vec::new(),
             revoked: Vec::new(),
             revocations: Vec::new(),
+            treating: Vec::new(),
         }
         .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
