@@ -68,9 +68,7 @@ assert until(lambda: "at quay" in phone.words(), 40) and asked_for_model.wait(30
 app("ben", "add", status()["me"]["card"], "--name", "Ana")
 phone.js(f"import('./main.js').then(it => it.ask('agree', {{ contact: {json.dumps(ben)} }}))")
 app("ben", "agree", "Ana")
-assert until(
-    lambda: any(m.get("is_agreement") and m["state"] == "received" for m in lines("ben", "list", "Ana")), 30
-)
+app("ben", "check-in", "--to", "Ana", "--until", "delivered")
 assert not has_model or send("ben", "Ana", "We are all at home", "delivered", 40)
 quay.kill(), quay.wait()
 assert until(lambda: "at hill" in phone.words(), 70), phone.words()

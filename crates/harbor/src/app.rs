@@ -2,6 +2,7 @@
 
 mod alert;
 mod calls;
+mod family;
 mod mail;
 mod publish;
 mod send;
@@ -90,10 +91,22 @@ enum Script {
         #[arg(value_parser = ["accepted", "verified", "blocked"])]
         level: String,
     },
+    /// Choose whether your first message to somebody tells them your name. At first it does
+    GiveName {
+        #[arg(value_parser = ["yes", "no"])]
+        choice: String,
+    },
     /// Agree to private texts where one of you has a walk-up identity, whose gateway could read them
     Agree { contact: String },
-    /// Send a text or a file, and print the message once it is saved
+    /// Send a text, a file, a position or a card, and print the message once it is saved
     Send(send::Args),
+    /// Tell your family that you are safe, or that you need supplies
+    CheckIn(family::CheckInArgs),
+    /// Print each relative's latest word as a line of JSON, choose your family, or ask after them
+    Family {
+        #[command(subcommand)]
+        action: Option<family::Action>,
+    },
     /// List, issue or cancel public alerts
     #[command(subcommand)]
     Alert(alert::Args),
@@ -142,6 +155,8 @@ impl Script {
             Self::List { contact } => contact.as_slice(),
             Self::Follow(args) => args.contact.as_slice(),
             Self::Send(args) => &args.to,
+            Self::CheckIn(args) => &args.to,
+            Self::Family { action: Some(action) } => action.contacts(),
             _ => &[],
         }
     }
@@ -248,6 +263,8 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
     await_plan_for_cards(session, script.contacts())?;
     match script {
         Script::Send(args) => return send::run(session, args),
+        Script::CheckIn(args) => return family::check_in(session, args),
+        Script::Family { action } => return family::run(session, action),
         Script::Alert(args) => return alert::run(session, args),
         Script::Publish => return publish::run(session, region.path),
         Script::Call(args) => return calls::call(session, args),
@@ -269,7 +286,13 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
             let trust: Trust = serde_json::from_value(level.into())?;
             session.call::<()>(&Command::SetTrust { contact, trust })?;
         }
-        Script::Agree { contact } => return send::agree(session, contact),
+        Script::Agree { contact } => {
+            session.call::<()>(&Command::Agree { contact: contact.clone() })?;
+            print([session.call::<Conversation>(&Command::Open { contact })?])?;
+        }
+        Script::GiveName { choice } => {
+            session.call::<()>(&Command::GiveName { is_given: choice == "yes" })?
+        }
         Script::UseHere => session.call::<()>(&Command::UseHere)?,
         Script::Cancel { message } => drop(print([session.call::<Message>(&Command::Cancel { message })?])?),
         Script::Save { message, out } => save(&out, session.call(&Command::File { message })?)?,

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use harbor_bundle::Class;
 use harbor_desktop::Session;
-use harbor_desktop::api::{Command, Consent, Content, Conversation, Label, Message, State, Trust};
+use harbor_desktop::api::{
+    Command, Consent, Content, Conversation, Degrees, Item, Label, Message, State, Trust,
+};
+use harbor_region::Position;
 
 use super::{Exit, print, read};
 use crate::output::complain;
@@ -33,6 +36,19 @@ pub struct Args {
     /// Send this file in place of a text
     #[arg(long, conflicts_with_all = ["text", "emergency"])]
     file: Option<PathBuf>,
+    /// Send this position, such as "41.49, -71.31". A text is then optional
+    #[arg(long, value_name = "POSITION", value_parser = Position::parse, allow_hyphen_values = true)]
+    #[arg(conflicts_with_all = ["file", "emergency"])]
+    at: Option<Position>,
+    /// Pass on this contact's card, with your name for them. A text is then optional
+    #[arg(long, value_name = "CONTACT", conflicts_with_all = ["file", "emergency", "at"])]
+    card: Option<String>,
+    #[command(flatten)]
+    wait: Wait,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Wait {
     /// The state to wait for
     #[arg(long, value_enum, default_value_t = Goal::Saved)]
     until: Goal,
@@ -53,7 +69,7 @@ enum Goal {
 
 pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
-    let content = content(&args)?;
+    let content = content(session, &args)?;
     let mut messages = Vec::<Message>::new();
     if let (Content::Emergency(words), []) = (&content, &args.to[..]) {
         let has_desk = !session.status().desks.is_empty();
@@ -61,28 +77,43 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         messages = session.call(&Command::TextDesks { label: Label::random(), words: words.clone() })?;
         ensure!(!messages.is_empty(), "the region lists no dispatch desk; name a contact with --to");
     }
-    let mut contacts = args.to;
-    // A mistyped name must stop the send before anyone has it, or a second try would repeat it.
-    let mut recipients = BTreeSet::new();
-    for contact in std::mem::take(&mut contacts) {
+    let contacts = checked_recipients(session, args.to, args.emergency)?;
+    deliver(session, contacts, &content, messages, args.wait)
+}
+
+/// A mistyped name must stop the send before anyone has it, or a second try would repeat it.
+pub(super) fn checked_recipients(
+    session: &mut Session,
+    named: Vec<String>,
+    is_emergency: bool,
+) -> anyhow::Result<Vec<String>> {
+    let (mut recipients, mut contacts) = (BTreeSet::new(), Vec::new());
+    for contact in named {
         let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
         contacts.extend(recipients.insert(conversation.key).then(|| contact.clone()));
-        let is_call = conversation.is_desk && args.emergency;
+        let is_call = conversation.is_desk && is_emergency;
         ensure!(conversation.trust != Trust::Blocked || is_call, "{contact:?} is blocked");
-        if !args.emergency {
-            match conversation.consent {
-                Consent::Needless | Consent::Given => {}
-                Consent::Forbidden => {
-                    bail!("the plan allows only emergencies to and from a walk-up identity")
-                }
-                Consent::AwaitsUs => bail!(
-                    "you or {contact:?} has a walk-up identity, whose gateway could read this; \
-                    each of you must run `harbor app agree` or press Agree first"
-                ),
-                Consent::AwaitsThem => bail!("{contact:?} has not yet agreed to private texts"),
-            }
+        match conversation.consent {
+            _ if is_emergency => {}
+            Consent::Needless | Consent::Given => {}
+            Consent::Forbidden => bail!("the plan allows only emergencies to and from a walk-up identity"),
+            Consent::AwaitsUs => bail!(
+                "you or {contact:?} has a walk-up identity, whose gateway could read this; \
+                run `harbor app agree` first"
+            ),
         }
     }
+    Ok(contacts)
+}
+
+/// Sends it to each, and then waits for those messages and any that are sent already, and prints them.
+pub(super) fn deliver(
+    session: &mut Session,
+    contacts: Vec<String>,
+    content: &Content,
+    mut messages: Vec<Message>,
+    wait: Wait,
+) -> anyhow::Result<Exit> {
     let (mut exit, count) = (Exit::Done, contacts.len());
     for contact in contacts {
         let send =
@@ -98,9 +129,9 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         }
     }
 
-    let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
+    let deadline = Instant::now() + Duration::from_secs(wait.timeout_s.into());
     let mut seen = messages.first().map_or(0, |first| first.revision);
-    while messages.iter().any(|message| outcome(message, args.until) == Exit::TimedOut) {
+    while messages.iter().any(|message| outcome(message, wait.until) == Exit::TimedOut) {
         let changes = session.next_changes(None, &mut seen, Some(deadline))?;
         if changes.is_empty() {
             complain(TIMED_OUT);
@@ -116,33 +147,27 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         complain(DEMOTED);
     }
     print(&messages)?;
-    let outcomes: Vec<_> = messages.iter().map(|message| outcome(message, args.until)).collect();
+    let outcomes: Vec<_> = messages.iter().map(|message| outcome(message, wait.until)).collect();
     if outcomes.contains(&Exit::Failed) {
-        complain("The message was cancelled. If a node had it, it may still arrive.");
+        complain("The message was cancelled or replaced. If a node had it, it may still arrive.");
         exit = Exit::Failed;
     }
     // Any other code would hide that somebody will never get it.
     Ok(if exit == Exit::Failed { exit } else { outcomes.into_iter().max().unwrap_or(exit) })
 }
 
-/// The app may not run again soon, so this waits until a gateway has the agreement.
-pub(super) fn agree(session: &mut Session, contact: String) -> anyhow::Result<Exit> {
-    session.call::<()>(&Command::Agree { contact: contact.clone() })?;
-    let deadline = Instant::now() + Duration::from_secs(DEFAULT_TIMEOUT_S.into());
-    loop {
-        let seen = session.status().revision;
-        let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
-        if !conversation.last.as_ref().is_some_and(|last| last.is_agreement && last.state == State::Waiting) {
-            return print([conversation]).and(Ok(Exit::Done));
-        }
-        if !session.wait_until(Some(deadline), |status| status.revision > seen)? {
-            complain("Timed out. The agreement is kept, and goes whenever the app runs.");
-            return Ok(Exit::TimedOut);
-        }
+fn content(session: &mut Session, args: &Args) -> anyhow::Result<Content> {
+    let words = args.text.clone().unwrap_or_default();
+    if let Some(Position { latitude, longitude }) = args.at {
+        return Ok(Content::Item { item: Item::Position { at: Degrees { latitude, longitude } }, words });
     }
-}
-
-fn content(args: &Args) -> anyhow::Result<Content> {
+    if let Some(contact) = args.card.clone() {
+        let Conversation { name, is_named, card, .. } = session.call(&Command::Open { contact })?;
+        return Ok(Content::Item {
+            item: Item::Card { name: if is_named { name } else { String::new() }, card },
+            words,
+        });
+    }
     if let Some(path) = &args.file {
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         return Ok(Content::File { name, bytes: read(path)? });
@@ -164,7 +189,7 @@ fn outcome(message: &Message, goal: Goal) -> Exit {
     match (message.state, goal) {
         (State::Refused, _) => Exit::Refused,
         (State::Expired, _) => Exit::Expired,
-        (State::Cancelled | State::Withheld | State::Vacant, _) => Exit::Failed,
+        (State::Cancelled | State::Replaced | State::Withheld | State::Vacant, _) => Exit::Failed,
         (State::Delivered, _) | (State::Saved, Goal::Saved) | (_, Goal::Waiting) => Exit::Done,
         _ => Exit::TimedOut,
     }

@@ -6,7 +6,7 @@
 //! | `engine` | Runs the `harbor_client::Client`, and carries out commands |
 //! | [`link`] | Finds a gateway and keeps the engine attached, through a driver's sockets |
 //! | `store` | SQLite: the client's records, the history, and backups |
-//! | `agreement`, `attachment`, `card` | What a consent, a file and a shared card look like in transit |
+//! | `agreement`, `attachment`, `card`, `item` | What a consent, a file, a shared card and a check-in or position look like in transit |
 //! | `heic` | Decodes the photos that browsers can't |
 //! | `party`, `places` | The conversations that hold calls, and where callers are |
 //! | `words` | What a search finds |
@@ -18,6 +18,7 @@ mod card;
 mod engine;
 #[cfg(feature = "heic")]
 mod heic;
+mod item;
 pub mod link;
 mod party;
 mod places;

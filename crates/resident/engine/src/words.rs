@@ -78,6 +78,14 @@ pub fn is_same_name(a: &str, b: &str) -> bool {
     spelling(a) == spelling(b)
 }
 
+/// For a name that somebody else chose. No blanks push what follows it out of sight, and nothing turns that around.
+/// The two joiners stay, as Persian and emoji need them.
+pub fn without_padding(name: &str) -> String {
+    let is_blank = |c: char| c.is_whitespace() || c.is_control() || matches!(c, '\u{3164}' | '\u{ffa0}');
+    let name = name.replace(|c| is_invisible(c) && !matches!(c, '\u{200c}' | '\u{200d}'), "");
+    Vec::from_iter(name.split(is_blank).filter(|word| !word.is_empty())).join(" ")
+}
+
 /// Unicode's default ignorable code points, and the blank Braille pattern.
 fn is_invisible(c: char) -> bool {
     matches!(c, '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}'..='\u{1160}' | '\u{17b4}'..='\u{17b5}'

@@ -199,7 +199,7 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
   await step("a stranger is blocked, and a new key under an old name is pointed out", async () => {
     const card = village.script("other", "--region", village.plan, "init", "Omar Haddad", village.ana.home);
     village.script("other", "send", "--to", village.script("ines", "card"), "It is me, I have a new phone");
-    await ines.openChat("Unknown");
+    await ines.openChat("Omar Haddad (unconfirmed)");
     await ines.inspect("stranger");
     await ines.press("Block");
     await ines.isTold(/They are not told/);

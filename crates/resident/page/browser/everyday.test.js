@@ -142,7 +142,7 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
 
   await step("the keyboard reaches a message's details, and deletes it", async () => {
     await draft().focus();
-    for (const key of ["Shift+Tab", "Shift+Tab", "Enter"]) await me.page.keyboard.press(key);
+    for (const key of ["Shift+Tab", "Shift+Tab", "Shift+Tab", "Enter"]) await me.page.keyboard.press(key);
     await me.dialog.getByText("Written").waitFor();
     await me.inspect("message");
     await me.page.keyboard.press("Escape");

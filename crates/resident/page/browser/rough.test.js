@@ -136,7 +136,7 @@ test("a rough day", { timeout: 900_000 }, async (context) => {
 
   await step("a stranger's emergency stays open when it has been read", async () => {
     village.script("cy", "send", "--to", myCard, "--emergency", "--until", "delivered", "Is this the desk?");
-    await me.openChat("Unknown");
+    await me.openChat("(unconfirmed)");
     await me.sees("Is this the desk?");
     await me.page.waitForFunction(() => /^Emergency! Rosa/.test(document.title));
     await me.press("Mark as handled");

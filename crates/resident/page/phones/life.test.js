@@ -156,11 +156,13 @@ test("cards, texts and files pass both ways", async () => {
   await ana.press("Add");
   if (isWalkUp) {
     await ana.say("Too soon");
-    await ana.isTold(/both must first agree/);
+    await ana.isTold(/This is less private/);
+    await ana.press("Close");
+    assert.equal(await ana.page.getByRole("textbox", { name: "Message" }).inputValue(), "Too soon");
+    await ana.dialog.waitFor({ state: "detached" });
     await ana.press("Agree");
-    await ana.isTold(/once they have agreed too/);
+    await ana.page.getByRole("button", { name: "Agree" }).waitFor({ state: "detached" });
     await county.script("ben", "agree", "Ana");
-    await ana.sees("They have agreed");
     assert.equal(await ana.page.locator("#composer-problem").textContent(), "");
   }
   await talk("are you safe?");

@@ -94,7 +94,7 @@ test("a text that needs the model waits at the gateway until the phone has it", 
   await ana.page.evaluate(
     `import("./main.js").then(({ ask }) => ask("agree", { contact: ${JSON.stringify(county.benCard)} }))`,
   );
-  await until(async () => (await county.list("ben", "Ana")).some((it) => it.is_agreement && it.state === "received"));
+  await county.script("ben", "check-in", "--to", "Ana", "--until", "delivered");
   await county.script("ben", "send", "--to", "Ana", "We are at the school");
   await county.script("ben", "send", "--to", "Ana", "--emergency", "Take the hill road", "--until", "delivered");
   const school = async () => (await county.list("ben", "Ana")).find((it) => it.text === "We are at the school");
@@ -107,9 +107,10 @@ test("a text to a desk needs both to agree, unless there is an emergency", async
   const ana = await walkUp((await newPhone()).phone);
   await ana.page.getByRole("searchbox").fill("Dispatch");
   await ana.openChat(DESK);
-  await ana.isTold(/No text goes until you have both agreed/);
+  await ana.isTold(/Agree before you write/);
   await ana.say("My door code is 1234");
-  await ana.isTold(/both must first agree/);
+  await ana.isTold(/This is less private/);
+  await ana.press("Close");
   await ana.page.evaluate(
     `import("./main.js").then(({ ask }) => ask("send", { contact: "${DESK}", label: 1, content: { emergency: "Help" } }))`,
   );

@@ -10,6 +10,8 @@ import { followCardLink, showAddContact } from "./dialogs/contact.js";
 import { refreshEmergency, showEmergency } from "./dialogs/emergency.js";
 import { showSettings } from "./dialogs/settings.js";
 import { byId, coalesced, setText } from "./dom.js";
+import { showCheckIn } from "./family/check-in.js";
+import { refreshFamily, showFamily } from "./family/screen.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
 import { fromTab, keepInTab } from "./tab.js";
@@ -73,6 +75,7 @@ const show = coalesced(async () => {
   refreshChat();
   refreshList();
   refreshEmergency();
+  refreshFamily();
   tellNews();
   if (earlyPress) {
     actions.get(earlyPress)?.();
@@ -115,6 +118,8 @@ onPress("show-card", showMyCard);
 onPress("add-contact", showAddContact);
 onPress("use-here", () => ask("use_here", {}));
 onPress("settings", showSettings);
+onPress("family", showFamily);
+onPress("safe", showCheckIn);
 onPress("emergency", showEmergency);
 addEventListener("unhandledrejection", ({ reason }) => isConnected && complain(sentence(reason)));
 addEventListener("hashchange", show);

@@ -4,6 +4,7 @@ export const PAGE_ROWS: number;
 export const LONGEST_EMERGENCY_BYTES: number;
 export const LONGEST_TEXT_BYTES: number;
 export const LARGEST_FILE_BYTES: number;
+export const MOST_PEOPLE: number;
 export const LARGEST_BACKUP_BYTES: number;
 
 /** Each command's fields, and then its answer. */
@@ -79,7 +80,7 @@ export type AlertState = "current" | "unsure" | "expired" | "cancelled" | "withd
 /**
  * What each command answers. Those that are not here answer null.
  */
-export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
+export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, family: Array<Relative>, bearing: Bearing, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
 
 export type Attachment = { name: string, size_bytes: number,
 /**
@@ -101,6 +102,15 @@ new_callers: number, taken_callers: number,
 own_callers_with_news: number, };
 
 export type Base64 = string;
+
+/**
+ * As the crow flies.
+ */
+export type Bearing = { km: number,
+/**
+ * Clockwise from true north.
+ */
+degrees: number, };
 
 export type Call = { stage: Stage,
 /**
@@ -191,7 +201,7 @@ export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "ca
 /**
  * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string,
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "give_name", is_given: boolean, } | { "do": "set_family", contact: string, is_family: boolean, } | { "do": "family" } | { "do": "bearing", from: Degrees, to: Degrees, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string,
 /**
  * Null gives all of them at once, as each message that comes between two pages changes their order.
  */
@@ -204,15 +214,19 @@ seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "
 /**
  * Whether private texts and files may be sent, where one of the two is a walk-up identity.
  */
-export type Consent = "needless" | "forbidden" | "awaits_us" | "awaits_them" | "given";
+export type Consent = "needless" | "forbidden" | "awaits_us" | "given";
 
-export type Content = { "text": string } | { "emergency": string } | { "file": { name: string, bytes: Base64, } };
+export type Content = { "text": string } | { "emergency": string } | { "file": { name: string, bytes: Base64, } } | { "item": { item: Item, words: string, } };
 
 export type Conversation = { key: string,
 /**
- * The resident's name for them, their desk's name, or else the start of their key.
+ * The resident's name for them, their desk's name, their own with a warning, or else the start of their key.
  */
-name: string, is_named: boolean, party: Party,
+name: string, is_named: boolean,
+/**
+ * What they call themselves. Nothing confirms it, and no command takes it for a contact.
+ */
+claimed_name: string | null, is_family: boolean, party: Party,
 /**
  * The name that was taken from this key and given to another.
  */
@@ -257,11 +271,24 @@ is_default: boolean, };
 export type Detour = { "by": "visit", network: string, name: string, } | { "by": "page", address: string, };
 
 /**
+ * How to find the position in a message.
+ */
+export type Directions = {
+/**
+ * A `geo:` link, which a map app opens.
+ */
+link: string,
+/**
+ * The gateway that the app last used, and the way from there, if the plan says where on Earth it is.
+ */
+gateway: string | null, bearing: Bearing | null, };
+
+/**
  * How long a file would take.
  */
 export type Estimate = "refused" | number;
 
-export type Folded = { text: string | null, file: Attachment | null, };
+export type Folded = { text: string | null, file: Attachment | null, item: Item | null, directions: Directions | null, };
 
 /**
  * A message that was looked for, and where it is.
@@ -274,6 +301,16 @@ export type GuestCommand = { "do": "visit", network: string, } | { "do": "as_gue
  * A file on its way from this device to the gateway.
  */
 export type Handover = { message: number, percent: number, };
+
+export type Item = { "kind": "check_in", needs_supplies: boolean,
+/**
+ * How many it speaks for.
+ */
+people: number | null,
+/**
+ * It takes the place of its sender's earlier calls for supplies, which otherwise stand.
+ */
+replaces_need: boolean, } | { "kind": "ask" } | { "kind": "position", at: Degrees, } | { "kind": "card", name: string, card: string, };
 
 export type JsonValue = number | string | boolean | Array<JsonValue> | { [key in string]: JsonValue } | null;
 
@@ -300,7 +337,11 @@ is_walk_up: boolean,
 /**
  * Whether the desks may have the resident's name, if they have said.
  */
-shares_name: boolean | null, };
+shares_name: boolean | null,
+/**
+ * A first message says who it is from.
+ */
+gives_name: boolean, };
 
 /**
  * A line of a conversation: a message, a gap where one belongs, or a notice.
@@ -317,7 +358,11 @@ revision: number, contact: string,
 /**
  * The resident's name for the contact, or empty.
  */
-name: string, state: State,
+name: string,
+/**
+ * These two are as in the [`Conversation`].
+ */
+claimed_name: string | null, is_walk_up: boolean, state: State,
 /**
  * Whose word it is that its lifetime has passed. Until the app has counted that, it is still sent or awaited.
  */
@@ -327,7 +372,7 @@ overdue: Overdue | null,
  */
 may_be_from_block: boolean,
 /**
- * What a line of [`State::Folded`] holds, in place of `text` and `file`.
+ * What a line of [`State::Folded`] holds, in place of `text`, `file` and `item`.
  */
 folded: Folded | null,
 /**
@@ -363,9 +408,13 @@ is_open: boolean, handled_at_ms: number | null,
  */
 is_resent: boolean,
 /**
- * It has no text, and says that its sender has agreed. See [`Consent`].
+ * It has no text, and says that its sender has agreed. Only 0.4.0 and earlier sent those.
  */
-is_agreement: boolean, text: string | null, file: Attachment | null,
+is_agreement: boolean, text: string | null, file: Attachment | null, item: Item | null,
+/**
+ * If the item is a position.
+ */
+directions: Directions | null,
 /**
  * Why it was refused, or while it is waiting, why the gateway can't save it.
  */
@@ -456,6 +505,39 @@ largest_bytes: number | null,
 may_have_gone: boolean, };
 
 /**
+ * Someone whom the resident checks in to, or who has checked in to her or asked after her.
+ */
+export type Relative = { conversation: Conversation,
+/**
+ * Their latest message of any kind, and their latest check-in.
+ */
+heard: Message | null, check_in: Message | null,
+/**
+ * Their latest call for supplies, until they have said that it is over.
+ */
+need: Message | null,
+/**
+ * The same two of the resident's to them.
+ */
+our_check_in: Message | null, our_need: Message | null,
+/**
+ * When she asked after them, if nothing has come since.
+ */
+asked: Message | null,
+/**
+ * They have asked after her since her last check-in.
+ */
+is_asking: boolean,
+/**
+ * Nothing has come that they wrote in the last six hours.
+ */
+is_silent: boolean,
+/**
+ * They are of her family and silent, and she has no question on its way or from the last hour.
+ */
+is_worth_asking: boolean, };
+
+/**
  * What the device has room for.
  */
 export type Room = "ample" | "no_files" | "only_emergencies";
@@ -472,7 +554,7 @@ export type Shape = { "near": { node: string, km: number, } } | { "circle": { ce
 
 export type Stage = "waiting" | "saved" | "nobody_yet" | "expired" | "shown" | "taken" | "closed";
 
-export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored";
+export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "replaced" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored";
 
 export type Status = { revision: number, region: string | null, me: Me | null,
 /**
@@ -491,6 +573,10 @@ takes_positions: boolean,
  * The node that the app is attached to.
  */
 gateway: string | null,
+/**
+ * Where that is, if the plan says.
+ */
+gateway_position: Degrees | null,
 /**
  * While there is none: why the last thing that answered was of no use, such as another region's gateway.
  */

@@ -1,10 +1,11 @@
 // Times, sizes, names and states in a resident's words.
 
 import { progress, whyWaiting } from "./calls/words.js";
+import { headline } from "./family/items.js";
 import { locale, t, translated } from "./language.js";
 
 /** @import {Conversation, Message, Overdue, Reach, State, Status} from "./types.js" */
-/** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld" | "cancelled"} OwnState */
+/** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld" | "cancelled" | "replaced"} OwnState */
 /** @typedef {Exclude<State, OwnState | "received" | "colleagues">} NoticeState */
 
 /** @type {Record<string, Intl.DateTimeFormatOptions>} */
@@ -40,6 +41,11 @@ const OWN_STATES = {
     icon: "close",
     text: t("Cancelled"),
     meaning: t("You stopped it. If it had left this device, it may still arrive."),
+  }),
+  replaced: () => ({
+    icon: "down",
+    text: t("Replaced"),
+    meaning: t("Your later word goes in its place. If this one had set out, it may still arrive."),
   }),
   withheld: () => ({
     icon: "alert",
@@ -116,26 +122,31 @@ export function notice({ state, is_agreement, is_divider, overdue, count: own },
 
 /** @param {Message} message */
 export function summary(message) {
+  if (message.item) return [headline(message.item), message.text].filter(Boolean).join(" · ");
   return notice(message) ?? message.text ?? (message.file?.picture ? t("Photo") : (message.file?.name ?? ""));
 }
 
 /** @param {Conversation} conversation */
-export function nameOf({ key, name, is_named, former_name, party }) {
+export function nameOf({ key, name, is_named, former_name, claimed_name, party }) {
   if (party === "dispatch") return t("Emergency call");
   if (is_named) return name;
-  return former_name ? t("{name} (old key)", { name: former_name }) : stranger(key);
+  return former_name ? t("{name} (old key)", { name: former_name }) : stranger(key, claimed_name);
 }
 
 /**
  * @param {Message} message
  * @param {Status["desks"]} desks
  */
-export function senderOf({ contact, name, author }, desks) {
-  return author || name || (desks.find(({ key }) => key === contact)?.name ?? stranger(contact));
+export function senderOf({ contact, name, claimed_name, author }, desks) {
+  return author || name || (desks.find(({ key }) => key === contact)?.name ?? stranger(contact, claimed_name));
 }
 
-/** @param {string} key */
-function stranger(key) {
+/**
+ * @param {string} key
+ * @param {string?} claimed
+ */
+function stranger(key, claimed) {
+  if (claimed) return t("{name} (unconfirmed)", { name: claimed });
   return `${t("Unknown")} ${key.slice(0, 6).toUpperCase()}`;
 }
 

@@ -11,10 +11,13 @@ use crate::wire::Cancelled;
 use crate::{Body, Error, Event, Storage};
 
 impl Body {
-    /// A call for supplies is replaced only on its sender's word, and other words only by words.
+    /// A call for supplies is replaced only on its sender's word, and the word that ends one only by the same,
+    /// and other words only by words.
     fn replaces(&self, earlier: &Self) -> bool {
         self.check_in().zip(earlier.check_in()).is_some_and(|(new, old)| {
-            if old.needs_supplies { new.replaces_need } else { self.has_words() || !earlier.has_words() }
+            let says_as_much =
+                new.replaces_need >= old.replaces_need && self.has_words() >= earlier.has_words();
+            if old.needs_supplies { new.replaces_need } else { says_as_much }
         })
     }
 }

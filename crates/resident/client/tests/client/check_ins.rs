@@ -94,8 +94,10 @@ fn a_call_for_supplies_and_words_are_not_lost_to_a_bare_press() {
             .map(|(sent, words)| check_in(&mut world, sent, words));
         let replaced = |world: &World| ids.map(|id| world.fate(A, id).contains(&"replaced".into()));
         assert_eq!(replaced(&world), [false, false, false, true, false]);
-        check_in(&mut world, CheckIn { replaces_need: true, ..SAFE }, "");
+        let ending = check_in(&mut world, CheckIn { replaces_need: true, ..SAFE }, "");
         assert_eq!(replaced(&world), [true, false, true, true, true]);
+        check_in(&mut world, SAFE, "");
+        assert!(!world.fate(A, ending).contains(&"replaced".into()), "they must hear that the need is over");
     }
 }
 

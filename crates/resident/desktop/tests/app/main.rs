@@ -5,6 +5,7 @@ mod calls;
 mod chat;
 mod copies;
 mod emergencies;
+mod family;
 mod full_device;
 mod gateways;
 mod guard;

@@ -1,4 +1,4 @@
-//! Private texts with a walk-up identity need both people's word, and a move to a safer app loses nothing.
+//! Private texts with a walk-up identity need their sender's word, and a move to a safer app loses nothing.
 
 use anyhow::Result;
 use harbor_desktop::api::{Base64, Cause, Command, Consent, State, Trust};
@@ -18,12 +18,8 @@ fn agree(app: &mut App, contact: &str) -> Result<()> {
     app.order(Command::Agree { contact: contact.into() })
 }
 
-fn await_agreement(app: &mut App) -> Result<()> {
-    app.await_change(|message| message.is_agreement && message.state == State::Received).map(drop)
-}
-
 #[test]
-fn no_private_text_goes_either_way_until_both_have_agreed() -> Result<()> {
+fn no_private_text_goes_either_way_until_its_sender_has_agreed() -> Result<()> {
     let mut town = Town::new()?;
     let (mut ana, mut wu) = (town.settle("Ana", "east")?, walk_up(&mut town, "Wu")?);
     let (to_ana, to_wu) = (ana.card()?, wu.card()?);
@@ -35,18 +31,14 @@ fn no_private_text_goes_either_way_until_both_have_agreed() -> Result<()> {
     ana.deliver(&to_wu, emergency("coming"))?;
 
     agree(&mut wu, &to_ana)?;
-    await_agreement(&mut ana)?;
-    assert!(is_refused(&mut ana, &to_wu) && is_refused(&mut wu, &to_ana));
-    assert_eq!(
-        (ana.open(&to_wu)?.consent, wu.open(&to_ana)?.consent),
-        (Consent::AwaitsUs, Consent::AwaitsThem)
-    );
-
-    agree(&mut ana, &to_wu)?;
-    await_agreement(&mut wu)?;
     drop(wu);
     let mut wu = town.open("Wu")?;
     wu.deliver(&to_ana, text("thanks"))?;
+    assert!(ana.messages(&to_wu)?.iter().all(|message| message.is_walk_up && !message.is_agreement));
+    assert!(is_refused(&mut ana, &to_wu));
+    assert_eq!((ana.open(&to_wu)?.consent, wu.open(&to_ana)?.consent), (Consent::AwaitsUs, Consent::Given));
+
+    agree(&mut ana, &to_wu)?;
     ana.deliver(&to_wu, text("welcome"))?;
     assert_eq!(wu.texts(&to_ana)?, ["help", "coming", "thanks", "welcome"]);
     Ok(())
@@ -60,15 +52,14 @@ fn someone_whose_backup_is_older_than_the_agreement_need_only_agree_again() -> R
     ana.deliver(&to_wu, emergency("they have met"))?;
     let backup: Base64 = ana.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
     agree(&mut wu, &to_ana)?;
-    await_agreement(&mut ana)?;
     agree(&mut ana, &to_wu)?;
     ana.deliver(&to_wu, text("before"))?;
     drop(ana);
 
     let mut ana = town.open("Ana's new laptop")?;
     ana.order(Command::Restore { backup, passphrase: PASSPHRASE.into() })?;
+    assert_eq!(cause(ana.say(&to_wu, "too soon")), Some(Cause::Invalid));
     agree(&mut ana, &to_wu)?;
-    await_agreement(&mut ana)?;
     ana.deliver(&to_wu, text("after"))
 }
 
@@ -88,13 +79,10 @@ fn a_desk_needs_no_agreement_once_there_is_an_emergency() -> Result<()> {
     let (mut desk, mut wu) = (town.staff("Dispatch")?, walk_up(&mut town, "Wu")?);
     assert_eq!(cause(wu.say("Dispatch", "my door code is 1234")), Some(Cause::Invalid));
     assert_eq!(cause(desk.say(&wu.card()?, "your test came back")), Some(Cause::Invalid));
-    // An offer that is still unanswered holds up no reply.
-    agree(&mut wu, "Dispatch")?;
-    await_agreement(&mut desk)?;
     wu.deliver("Dispatch", emergency("help"))?;
     desk.deliver(&wu.card()?, text("which floor?"))?;
     wu.deliver("Dispatch", text("the second"))?;
-    assert_eq!(desk.open(&wu.card()?)?.consent, Consent::AwaitsUs);
+    assert_eq!(desk.open(&wu.card()?)?.consent, Consent::Needless);
     Ok(())
 }
 
@@ -140,20 +128,13 @@ fn a_change_after_the_move_needs_a_new_backup_before_this_copy_is_erased() -> Re
 }
 
 #[test]
-fn agreements_that_cross_are_each_shown_once() -> Result<()> {
-    let mut town = Town::dark()?;
+fn a_stranger_learns_from_the_first_text_that_it_is_from_a_walk_up_identity() -> Result<()> {
+    let mut town = Town::new()?;
     let (mut ana, mut wu) = (town.settle("Ana", "east")?, walk_up(&mut town, "Wu")?);
-    let (to_ana, to_wu) = (ana.card()?, wu.card()?);
-    agree(&mut ana, &to_wu)?;
-    agree(&mut wu, &to_ana)?;
-    (0..2).try_for_each(|node| town.start(node))?;
-    // Ana has Wu's only once hers has left, and Wu has gone again before hers can come.
-    wu.order(town.update())?;
-    wu.await_change(|message| message.state == State::Saved)?;
-    drop(wu);
-    ana.order(town.update())?;
-    await_agreement(&mut ana)?;
-    ana.say(&to_wu, "after")?;
-    assert_eq!(ana.messages(&to_wu)?.iter().filter(|message| message.is_agreement).count(), 2);
-    town.open("Wu")?.await_change(|message| message.text.as_deref() == Some("after")).map(drop)
+    agree(&mut wu, &ana.card()?)?;
+    wu.deliver(&ana.card()?, text("my phone is lost"))?;
+    let from_wu = ana.conversations()?.remove(0);
+    assert_eq!((from_wu.is_walk_up, from_wu.consent, from_wu.unread), (true, Consent::AwaitsUs, 1));
+    assert_eq!(cause(ana.say(&from_wu.key, "secret")), Some(Cause::Invalid));
+    Ok(())
 }

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{AlertDraft, Degrees, Mark, Problem, Section, Trust};
+use super::{AlertDraft, Degrees, Item, Mark, Problem, Section, Trust};
 
 /// Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,9 +112,25 @@ pub enum Command {
         contact: String,
         trust: Trust,
     },
-    /// Agrees to private texts although one of the two is a walk-up identity, and tells them.
+    /// Agrees to private texts although one of the two is a walk-up identity. Nothing is sent.
     Agree {
         contact: String,
+    },
+    /// Whether a first message says who it is from.
+    GiveName {
+        is_given: bool,
+    },
+    /// Whether the resident's check-ins are for them.
+    SetFamily {
+        contact: String,
+        is_family: bool,
+    },
+    /// All the [`super::Relative`]s.
+    Family,
+    /// The [`super::Bearing`] of one place from another.
+    Bearing {
+        from: Degrees,
+        to: Degrees,
     },
     /// Goes back to the trust that they had before they were blocked.
     Unblock {
@@ -280,7 +296,15 @@ impl Command {
 pub enum Content {
     Text(String),
     Emergency(String),
-    File { name: String, bytes: Base64 },
+    File {
+        name: String,
+        bytes: Base64,
+    },
+    /// The words may be empty.
+    Item {
+        item: Item,
+        words: String,
+    },
 }
 
 /// A random number that the caller gives each message, so that it can repeat a send whose answer was lost.

@@ -6,6 +6,7 @@
 mod alerts;
 mod calls;
 mod command;
+mod family;
 mod problem;
 mod reach;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod visits;
 pub use alerts::{Alert, AlertDraft, AlertState, CapOrder, Shape, Wording};
 pub use calls::*;
 pub use command::{Base64, Command, Content, Label};
+pub use family::{Bearing, Directions, Item, Relative};
 pub use problem::{Cause, Problem};
 pub use reach::{Pace, Phrase, Reach};
 use serde::{Deserialize, Serialize};

@@ -22,6 +22,8 @@ struct Answers {
     read_qr: String,
     add_contact: Conversation,
     conversations: Vec<Conversation>,
+    family: Vec<Relative>,
+    bearing: Bearing,
     search: Vec<Found>,
     emergencies: Vec<Found>,
     open: Conversation,
@@ -53,12 +55,13 @@ export type Commands = {
 };
 "#;
 
-fn constants() -> [(&'static str, usize); 5] {
+fn constants() -> [(&'static str, usize); 6] {
     [
         ("PAGE_ROWS", PAGE_ROWS),
         ("LONGEST_EMERGENCY_BYTES", Class::Emergency.largest_body_bytes()),
         ("LONGEST_TEXT_BYTES", Class::Normal.largest_body_bytes()),
         ("LARGEST_FILE_BYTES", Class::Bulk.largest_body_bytes() - crate::attachment::LONGEST_HEAD_BYTES),
+        ("MOST_PEOPLE", harbor_client::CheckIn::MOST_PEOPLE.into()),
         ("LARGEST_BACKUP_BYTES", LARGEST_BACKUP_BYTES),
     ]
 }

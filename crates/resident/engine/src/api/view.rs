@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Alert, Base64, Call, Detour, Party, Reach, Visit};
+use super::{Alert, Base64, Call, Degrees, Detour, Directions, Item, Party, Reach, Visit};
 
 /// See [`Status::has_unopened_mail`].
 pub const UNOPENED_MEMO: &str = "unopened mail";
@@ -23,6 +23,8 @@ pub struct Status {
     pub takes_positions: bool,
     /// The node that the app is attached to.
     pub gateway: Option<String>,
+    /// Where that is, if the plan says.
+    pub gateway_position: Option<Degrees>,
     /// While there is none: why the last thing that answered was of no use, such as another region's gateway.
     pub turned_away: Option<String>,
     /// While there is none: another way to call for help.
@@ -97,6 +99,8 @@ pub struct Me {
     pub is_walk_up: bool,
     /// Whether the desks may have the resident's name, if they have said.
     pub shares_name: Option<bool>,
+    /// A first message says who it is from.
+    pub gives_name: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,9 +134,12 @@ pub struct Handover {
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Conversation {
     pub key: String,
-    /// The resident's name for them, their desk's name, or else the start of their key.
+    /// The resident's name for them, their desk's name, their own with a warning, or else the start of their key.
     pub name: String,
     pub is_named: bool,
+    /// What they call themselves. Nothing confirms it, and no command takes it for a contact.
+    pub claimed_name: Option<String>,
+    pub is_family: bool,
     pub party: Party,
     /// The name that was taken from this key and given to another.
     pub former_name: Option<String>,
@@ -170,8 +177,8 @@ pub enum Consent {
     Needless,
     /// The plan has turned walk-up chat off.
     Forbidden,
+    /// Theirs come meanwhile.
     AwaitsUs,
-    AwaitsThem,
     Given,
 }
 
@@ -216,12 +223,15 @@ pub struct Message {
     pub contact: String,
     /// The resident's name for the contact, or empty.
     pub name: String,
+    /// These two are as in the [`Conversation`].
+    pub claimed_name: Option<String>,
+    pub is_walk_up: bool,
     pub state: State,
     /// Whose word it is that its lifetime has passed. Until the app has counted that, it is still sent or awaited.
     pub overdue: Option<Overdue>,
     /// Theirs, and some clock says that it was written while they were blocked.
     pub may_be_from_block: bool,
-    /// What a line of [`State::Folded`] holds, in place of `text` and `file`.
+    /// What a line of [`State::Folded`] holds, in place of `text`, `file` and `item`.
     pub folded: Option<Folded>,
     /// On a `restored` line: what is above it and below it was written on two copies of their app, so the order may be wrong.
     pub is_divider: bool,
@@ -241,10 +251,13 @@ pub struct Message {
     pub handled_at_ms: Option<i64>,
     /// It failed, and a copy has been sent.
     pub is_resent: bool,
-    /// It has no text, and says that its sender has agreed. See [`Consent`].
+    /// It has no text, and says that its sender has agreed. Only 0.4.0 and earlier sent those.
     pub is_agreement: bool,
     pub text: Option<String>,
     pub file: Option<File>,
+    pub item: Option<Item>,
+    /// If the item is a position.
+    pub directions: Option<Directions>,
     /// Why it was refused, or while it is waiting, why the gateway can't save it.
     pub refusal: Option<Refusal>,
     /// A call of ours, or any emergency of theirs.
@@ -273,6 +286,8 @@ pub enum Overdue {
 pub struct Folded {
     pub text: Option<String>,
     pub file: Option<File>,
+    pub item: Option<Item>,
+    pub directions: Option<Directions>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,6 +305,8 @@ pub enum State {
     Refused,
     /// Ours, and taken back. If a node had it, it may still arrive.
     Cancelled,
+    /// A check-in of ours whose place a later one has taken. If it had set out, it may still arrive.
+    Replaced,
     /// Ours, and still waiting in the backup that was restored. It may have gone since, and will not go now.
     Withheld,
     /// A reply to a call that a colleague sent.

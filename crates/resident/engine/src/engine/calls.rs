@@ -300,6 +300,7 @@ fn short_words(content: &Content, shuns_model: bool) -> Result<Body, Problem> {
             pack(&Content::Emergency(text.clone()), shuns_model)
         }
         Content::File { .. } => Err(Problem::invalid("a call and its replies can’t carry a file")),
+        Content::Item { .. } => Err(Problem::invalid("a call and its replies can carry only words")),
     }
 }
 

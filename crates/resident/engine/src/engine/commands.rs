@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{Engine, Order};
 use crate::api::{Base64, Command, Mark, PAGE_ROWS, Party, Problem, Trust};
 use crate::words::Query;
-use crate::{card, party};
+use crate::{card, item, party, places};
 
 impl Engine {
     pub(super) fn execute(&mut self, command: Command) -> Result<Value, Problem> {
@@ -56,6 +56,13 @@ impl Engine {
             Command::AddContact { card, name, replace } => answer(self.add_contact(&card, &name, replace)?),
             Command::SetTrust { contact, trust } => self.set_trust(&contact, trust).map(done),
             Command::Agree { contact } => self.agree(&contact).map(done),
+            Command::GiveName { is_given } => self.give_name(is_given).map(done),
+            Command::SetFamily { contact, is_family } => self.set_family(&contact, is_family).map(done),
+            Command::Family => answer(self.family()?),
+            Command::Bearing { from, to } => {
+                item::position(from).and(item::position(to))?;
+                answer(places::bearing(from, to))
+            }
             Command::Unblock { contact } => self.unblock(&contact).map(done),
 
             Command::Conversations { search, skip, without_emergencies } => {

@@ -70,6 +70,20 @@ impl Engine {
         Ok(Known { card, ..known })
     }
 
+    /// Call before a choice about them is stored. They may so far be only a card or a desk.
+    pub(super) fn keep_contact(&mut self, known: &Known) -> Result<(), Problem> {
+        self.outdate_backup()?;
+        let is_new = self.store.contact(&known.card.key)?.is_none();
+        let (now, (client, _)) = (self.now, self.resident()?);
+        if is_new {
+            client.add_contact(known.card, "")?;
+        }
+        if known.is_walk_up {
+            client.mark_walk_up(&known.card.key)?;
+        }
+        Ok(client.drive(now)?)
+    }
+
     pub(super) fn read_card(&self, text: &str) -> Result<Offer, Problem> {
         let (name, card) = self.their_card(text)?;
         let known_as =

@@ -70,6 +70,8 @@ impl Engine {
             // The operator's signature vouches for a desk.
             trust: if is_desk && known.trust == Trust::Stranger { Trust::Accepted } else { known.trust },
             former_name: known.former_name,
+            claimed_name: known.claimed_name,
+            is_family: known.is_family,
             is_desk,
             is_walk_up: known.is_walk_up,
             safety_number: if_person(safety_number(&me.key, &card.key)),
@@ -91,6 +93,7 @@ fn name_of(known: &Known, region: &Region) -> String {
         _ if let Some(given) = &known.given_name => given.clone(),
         (Some((desk, _)), _) => desk.to_owned(),
         (None, Some(former)) => format!("{former} (old key)"),
+        _ if let Some(claimed) = &known.claimed_name => format!("{claimed} (unconfirmed)"),
         (None, None) => format!("Unknown {}", hex::encode_upper(&known.card.key.0[..NICKNAME_BYTES])),
     }
 }

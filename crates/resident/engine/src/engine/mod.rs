@@ -10,6 +10,7 @@ mod collecting;
 mod commands;
 mod contacts;
 mod conversations;
+mod family;
 mod gateways;
 mod held;
 mod network;
@@ -32,10 +33,10 @@ use serde_json::Value;
 
 use self::network::Network;
 use self::region::Region;
-use crate::Database;
 use crate::api::{Cause, Command, Handover, Label, Me, Problem, Room, Status};
 use crate::link::Book;
 use crate::store::{Reserve, Store};
+use crate::{Database, places};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
@@ -71,6 +72,7 @@ pub struct Engine {
     /// All that this copy holds is in a backup, and it takes no more.
     is_moved_out: bool,
     shares_name: Option<bool>,
+    gives_name: bool,
     /// `None` until there is an identity, and after a failure.
     client: Option<Client<Store>>,
     failure: Option<Problem>,
@@ -108,6 +110,7 @@ impl Engine {
             is_walk_up: false,
             is_moved_out: false,
             shares_name: None,
+            gives_name: false,
             client: None,
             left_file_at: None,
             publishing: None,
@@ -303,7 +306,6 @@ impl Engine {
         if let Some(client) = &mut self.client {
             client.set_shows_calls(self.shows_calls && self.store.admits_emergencies());
             client.drive(self.now)?;
-            self.answer_offers()?;
         }
         let mut has_attached = false;
         if let Some(client) = &mut self.client {
@@ -355,12 +357,15 @@ impl Engine {
             status.can_call = region.plan.call_key().is_some();
             status.takes_positions = region.plan.region.origin.is_some();
             status.gateway = self.network.gateway().map(|node| region.node_name(node));
+            status.gateway_position =
+                self.network.gateway().and_then(|node| places::of_node(&region.plan.region, node)?.1.degrees);
             (status.network, status.reach) =
                 self.network.describe(self.now, region, |key| self.store.waits(key).unwrap_or_default());
             if self.client.as_ref().is_some_and(Client::is_displaced) {
                 status.network = network::displaced();
             }
             if let Some(card) = self.me {
+                self.store.note_gateway(self.network.gateway(), card.home);
                 status.desks = region.desks_for(card, self.network.gateway().unwrap_or(card.home));
                 status.me = Some(Me {
                     key: hex::encode(card.key.0),
@@ -374,6 +379,7 @@ impl Engine {
                     is_alerter: self.client.as_ref().is_some_and(Client::is_alerter),
                     is_walk_up: self.is_walk_up,
                     shares_name: self.shares_name,
+                    gives_name: self.gives_name,
                 });
             }
         }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_client::{Body, Draft};
+use harbor_client::{Body, Card, Draft, Part};
 
 use super::Engine;
-use crate::api::{Base64, Cause, Content, Label, Message, Party, Problem, State, Trust};
+use crate::api::{Base64, Cause, Content, Item, Label, Message, Party, Problem, State, Trust};
 use crate::store::Known;
-use crate::{attachment, party};
+use crate::{attachment, item, party};
 
-/// A caller may have moved since, and a desk would take an old position for the present one.
+/// The resident may have moved since, and a reader would take an old position for the present one.
 const POSITION_LIFE: Duration = Duration::from_secs(3600);
 
 impl Engine {
@@ -54,6 +54,7 @@ impl Engine {
             self.ensure_consent(known)?;
         }
         self.take_back_identity()?;
+        let body = self.with_own_name(to, body)?;
         let draft = Draft { id: label.into(), to, body, lifetime: self.viewer()?.1.plan.region.lifetime() };
         let (client, _) = self.resident()?;
         client.send(now, draft)?;
@@ -61,6 +62,19 @@ impl Engine {
             client.mark_walk_up(&to.key)?;
         }
         Ok(client.drive(now)?)
+    }
+
+    /// Any message may be the first to arrive, so each has the resident's name until something has come back.
+    /// A name never keeps a message from going.
+    pub(super) fn with_own_name(&mut self, to: Card, body: Body) -> Result<Body, Problem> {
+        let is_to_desk = self.viewer()?.1.desk(&to.key).is_some();
+        // The plan names a dispatcher.
+        let is_withheld = !self.gives_name || self.is_desk() || is_to_desk && self.shares_name == Some(false);
+        if is_withheld || self.resident()?.0.has_heard_from(&to.key)? {
+            return Ok(body);
+        }
+        let named = body.clone().with(Part::Name(item::short_name(&self.name)));
+        Ok(if named.fits() { named } else { body })
     }
 
     /// The copy's label follows from the original's, so however often this is asked there is one copy.
@@ -80,6 +94,9 @@ impl Engine {
         }
         let content = match (original.file, original.text.unwrap_or_default()) {
             (Some(file), _) => Content::File { name: file.name, bytes: self.file(id)? },
+            (None, words) if let Some(item) = original.item => {
+                Content::Item { item: self.item_again(item, original.written_at_ms)?, words }
+            }
             (None, text) if original.is_emergency => Content::Emergency(text),
             (None, text) => Content::Text(text),
         };
@@ -101,6 +118,16 @@ impl Engine {
         }
         self.store.mark_resent(id)?;
         Ok(copy)
+    }
+
+    /// A copy is dated anew, so its reader would take it for the latest word, over any that she has sent since.
+    fn item_again(&self, item: Item, written_at_ms: i64) -> Result<Item, Problem> {
+        let is_stale = match item {
+            Item::CheckIn { .. } => true,
+            Item::Position { .. } => self.store.time_since(written_at_ms) >= POSITION_LIFE,
+            Item::Ask | Item::Card { .. } => false,
+        };
+        if is_stale { Err(Problem::invalid("this may be out of date; send a new one")) } else { Ok(item) }
     }
 
     pub(super) fn cancel(&mut self, id: i64) -> Result<Option<Message>, Problem> {
@@ -127,6 +154,15 @@ pub(super) fn pack(content: &Content, shuns_model: bool) -> Result<Body, Problem
     let (class, text) = match content {
         Content::File { name, bytes } => {
             return Ok(Body::pack(Class::Bulk, &attachment::wrap(name, &bytes.0)?));
+        }
+        Content::Item { item, words } => {
+            let rest = if words.is_empty() {
+                Body::wordless()
+            } else {
+                pack(&Content::Text(words.clone()), shuns_model)?
+            };
+            let body = Some(rest.with(item::to_part(item)?)).filter(Body::fits);
+            return body.ok_or_else(|| Problem::invalid("these words are too long for one message"));
         }
         Content::Text(text) => (Class::Normal, text),
         Content::Emergency(text) => (Class::Emergency, text),

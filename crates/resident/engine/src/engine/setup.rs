@@ -10,11 +10,11 @@ use crate::store::{Profile, Run, Store};
 
 impl Engine {
     pub(super) fn load(&mut self) -> Result<(), Problem> {
-        let Profile { plan, identity, name, is_restored, is_walk_up, is_moved_out, shares_name } =
+        let Profile { plan, identity, name, is_restored, is_walk_up, is_moved_out, shares_name, gives_name } =
             self.store.profile()?;
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
         (self.name, self.is_walk_up, self.is_moved_out) = (name, is_walk_up, is_moved_out);
-        self.shares_name = shares_name;
+        (self.shares_name, self.gives_name) = (shares_name, gives_name);
         self.me = identity.as_ref().map(Identity::card);
         if let Some(mut identity) = identity {
             identity.is_walk_up = is_walk_up;
@@ -111,6 +111,13 @@ impl Engine {
         self.store.set_name(name)?;
         self.name = name.to_owned();
         self.send_name_ahead()
+    }
+
+    pub(super) fn give_name(&mut self, is_given: bool) -> Result<(), Problem> {
+        self.outdate_backup()?;
+        self.store.set_gives_name(is_given)?;
+        self.gives_name = is_given;
+        Ok(())
     }
 
     pub(super) fn restore(&mut self, backup: &[u8], passphrase: &str) -> Result<(), Problem> {

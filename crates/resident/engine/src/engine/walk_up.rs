@@ -1,27 +1,21 @@
 //! Whoever serves a walk-up page can read it. So no private text goes to or from an identity that was made
-//! there until both people have agreed, and such an identity can move to a safer app.
-
-use harbor_bundle::Class;
-use harbor_client::{Body, Card, Draft};
+//! there until its sender has agreed, and such an identity can move to a safer app.
 
 use super::Engine;
-use crate::agreement::Agreement;
-use crate::api::{Consent, Label, Party, Problem};
+use crate::api::{Consent, Party, Problem};
 use crate::party;
 use crate::store::Known;
 
 impl Engine {
     pub(super) fn consent(&self, known: &Known) -> Result<Consent, Problem> {
-        let allows_chat = self.viewer()?.1.allows_walk_up_chat();
-        // Whoever has cleared the emergency from their history must be able to get an answer to their offer.
-        let is_offered = allows_chat && known.they_agreed && !known.we_agreed;
-        Ok(match (known.we_agreed, known.they_agreed) {
-            _ if !(self.is_walk_up || known.is_walk_up) => Consent::Needless,
-            _ if !is_offered && self.is_about_emergency(known)? => Consent::Needless,
-            _ if !allows_chat => Consent::Forbidden,
-            (false, _) => Consent::AwaitsUs,
-            (true, false) => Consent::AwaitsThem,
-            (true, true) => Consent::Given,
+        Ok(if !(self.is_walk_up || known.is_walk_up) || self.is_about_emergency(known)? {
+            Consent::Needless
+        } else if !self.viewer()?.1.allows_walk_up_chat() {
+            Consent::Forbidden
+        } else if known.we_agreed {
+            Consent::Given
+        } else {
+            Consent::AwaitsUs
         })
     }
 
@@ -34,52 +28,25 @@ impl Engine {
     }
 
     pub(super) fn ensure_consent(&self, known: &Known) -> Result<(), Problem> {
-        Err(Problem::invalid(match self.consent(known)? {
-            Consent::Needless | Consent::Given => return Ok(()),
-            _ if self.is_about_emergency(known)? => return Ok(()),
-            Consent::Forbidden => FORBIDDEN,
-            Consent::AwaitsUs => "one of you uses a gateway’s own page, so both must first agree to write",
-            Consent::AwaitsThem => "they have not yet agreed to write",
-        }))
+        match self.consent(known)? {
+            Consent::Needless | Consent::Given => Ok(()),
+            Consent::Forbidden => Err(Problem::invalid(
+                "this network allows only emergency texts to and from a gateway’s own page",
+            )),
+            Consent::AwaitsUs => Err(Problem::invalid(
+                "one of you uses a gateway’s own page, so you must first agree to write",
+            )),
+        }
     }
 
-    /// It is sent again only if the last one has failed.
+    /// Each risks only her own words, so the other is not asked, and nothing is sent.
     pub(super) fn agree(&mut self, contact: &str) -> Result<(), Problem> {
         let known = self.known(contact)?;
-        match self.consent(&known)? {
-            Consent::Needless | Consent::Given => Ok(()),
-            Consent::Forbidden => Err(Problem::invalid(FORBIDDEN)),
-            _ if self.store.is_agreement_under_way(&known.card.key)? => Ok(()),
-            _ if known.they_agreed => self.send_agreement(known.card, known.is_walk_up, Agreement::Answer),
-            _ => self.send_agreement(known.card, known.is_walk_up, Agreement::Offer),
+        if self.consent(&known)? != Consent::AwaitsUs {
+            return self.ensure_consent(&known);
         }
-    }
-
-    /// Sending would take the identity back from another device, which only the resident may do.
-    pub(super) fn answer_offers(&mut self) -> Result<(), Problem> {
-        if self.network.gateway().is_some() {
-            for known in self.store.contacts_owed_agreement()? {
-                if self.store.is_agreement_under_way(&known.card.key)? {
-                    // The two have crossed, and ours is their answer.
-                    self.store.settle_agreement(&known.card.key)?;
-                } else {
-                    self.send_agreement(known.card, known.is_walk_up, Agreement::Answer)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn send_agreement(&mut self, to: Card, is_walk_up: bool, agreement: Agreement) -> Result<(), Problem> {
-        self.take_back_identity()?;
-        let lifetime = self.viewer()?.1.plan.region.lifetime();
-        let (now, (client, _)) = (self.now, self.resident()?);
-        let (id, body) = (Label::random().into(), Body::without_model(Class::Normal, agreement.bytes()));
-        client.send(now, Draft { id, to, body, lifetime })?;
-        if is_walk_up {
-            client.mark_walk_up(&to.key)?;
-        }
-        Ok(client.drive(now)?)
+        self.keep_contact(&known)?;
+        Ok(self.store.set_agreed(&known.card.key)?)
     }
 
     /// The app steps back in the same step, so that all it has ever confirmed is in the backup, and the rest waits with
@@ -103,5 +70,3 @@ impl Engine {
         Ok(())
     }
 }
-
-const FORBIDDEN: &str = "this network allows only emergency texts to and from a gateway’s own page";

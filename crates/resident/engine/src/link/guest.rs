@@ -103,6 +103,7 @@ impl Guest {
             run(Command::CreateIdentity { name: offer.name.clone(), home, is_walk_up })?;
         }
         if !has_chosen {
+            run(Command::GiveName { is_given: false })?;
             run(Command::ShareName { is_shared: false })?;
         }
         run(Command::AddGateway { address: offer.address.clone() }).map(drop)

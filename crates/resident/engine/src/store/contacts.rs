@@ -20,7 +20,8 @@ pub struct Known {
     pub cleared: i64,
     pub is_walk_up: bool,
     pub we_agreed: bool,
-    pub they_agreed: bool,
+    pub is_family: bool,
+    pub claimed_name: Option<String>,
     /// A caller's own word.
     pub given_name: Option<String>,
 }
@@ -51,7 +52,8 @@ impl Known {
             cleared: 0,
             is_walk_up: false,
             we_agreed: false,
-            they_agreed: false,
+            is_family: false,
+            claimed_name: None,
             given_name: None,
         }
     }
@@ -86,18 +88,14 @@ impl Store {
         self.contacts_where(&clause, [with_emergencies])
     }
 
-    pub fn contacts_owed_agreement(&self) -> rusqlite::Result<Vec<Known>> {
-        self.contacts_where("awaits_agreement AND we_agreed", [])
+    pub fn set_agreed(&self, key: &ResidentKey) -> rusqlite::Result<()> {
+        self.amend("UPDATE contact SET we_agreed = 1 WHERE key = ?", [&hex::encode(key.0)])
     }
 
-    pub fn settle_agreement(&self, key: &ResidentKey) -> rusqlite::Result<()> {
-        self.run("UPDATE contact SET awaits_agreement = 0 WHERE key = ?", [hex::encode(key.0)])
-    }
-
-    fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
+    pub(super) fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
         let sql = format!(
             "SELECT key, home, name, former_name, trust, unblocked_trust, cleared, is_walk_up, we_agreed,
-                they_agreed, given_name FROM contact WHERE {clause}"
+                is_family, given_name, claimed_name FROM contact WHERE {clause}"
         );
         self.rows(&sql, params, read_known)
     }
@@ -137,7 +135,8 @@ fn read_known(row: &Row<'_>) -> rusqlite::Result<Known> {
         cleared: row.get(6)?,
         is_walk_up: row.get(7)?,
         we_agreed: row.get(8)?,
-        they_agreed: row.get(9)?,
+        is_family: row.get(9)?,
+        claimed_name: row.get("claimed_name")?,
         given_name: row.get(10)?,
     })
 }

@@ -6,7 +6,7 @@ use harbor_bundle::{Class, ResidentKey, app};
 use harbor_client::{Body, Contact, Event, MessageId};
 
 use super::{Revisions, Spelt, Store};
-use crate::agreement::Agreement;
+use crate::agreement::is_agreement;
 use crate::api::{Refusal, State, Trust, UNOPENED_MEMO};
 use crate::attachment;
 
@@ -30,6 +30,9 @@ impl Store {
         match event {
             Event::Queued { draft, .. } => {
                 let id = put(&draft.to.key, Place::Ours(draft.id), State::Waiting)?;
+                if let Some(check_in) = draft.body.check_in() {
+                    self.settle_failed_check_ins(&draft.to.key, check_in, revisions)?;
+                }
                 self.fill(id, &draft.body, None)
             }
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
@@ -40,9 +43,8 @@ impl Store {
                 let sql = "UPDATE message SET is_demoted = 1, revision = ? WHERE label = ?";
                 self.run(sql, (revisions.take(), id.0.cast_signed()))
             }
-            Event::Cancelled { id } | Event::Replaced { id } => {
-                self.advance(*id, State::Cancelled, None, revisions)
-            }
+            Event::Replaced { id } => self.advance(*id, State::Replaced, None, revisions),
+            Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Postponed { id, cause } => {
                 let sql = "UPDATE message SET refusal = ?, revision = ? WHERE label = ? AND state = ?";
@@ -109,6 +111,10 @@ impl Store {
 
             Event::KeyChanged { name, old, new } => {
                 self.run("UPDATE contact SET former_name = ? WHERE key = ?", (name, hex::encode(old.0)))?;
+                // Her check-ins are for the person, and whoever holds the old key may be somebody else.
+                let sql = "UPDATE contact SET is_family = key = ?2 WHERE key IN (?1, ?2)
+                    AND (SELECT is_family FROM contact WHERE key = ?1)";
+                self.run(sql, (hex::encode(old.0), hex::encode(new.0)))?;
                 put(old, Place::Notice, State::KeyChanged)?;
                 put(new, Place::Notice, State::KeyChanged).map(drop)
             }
@@ -190,23 +196,21 @@ impl Store {
                 restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
             FROM message WHERE id = ? AND key = message.contact";
         self.run(sql, [id])?;
+        let has_item = self.take_parts(id, &body.parts().unwrap_or_default(), travelled.is_some())?;
         match body.unpack() {
             Ok(plain) if body.class() == Class::Bulk => {
                 let (file, bytes) = attachment::unwrap(&plain);
                 self.run("UPDATE message SET file = ?2 WHERE id = ?1", (id, Spelt(file)))?;
                 self.run("REPLACE INTO attachment VALUES (?, ?)", (id, bytes))
             }
-            Ok(plain) if let Some(agreement) = Agreement::parse(&plain) => {
-                self.run("UPDATE message SET is_agreement = 1 WHERE id = ?", [id])?;
-                let sql =
-                    "UPDATE contact SET we_agreed = we_agreed OR NOT ?2, they_agreed = they_agreed OR ?2,
-                    awaits_agreement = ?2 AND ?3 WHERE key = (SELECT contact FROM message WHERE id = ?1)";
-                self.run(sql, (id, travelled.is_some(), agreement == Agreement::Offer))
+            Ok(plain) if is_agreement(&plain) => {
+                self.run("UPDATE message SET is_agreement = 1 WHERE id = ?", [id])
             }
-            Ok(plain) => {
+            Ok(_) if has_item && !body.has_words() => Ok(()),
+            Ok(plain) if body.has_words() => {
                 self.run("UPDATE message SET text = ?2 WHERE id = ?1", (id, String::from_utf8_lossy(&plain)))
             }
-            Err(_) => self.run("UPDATE message SET state = ?2 WHERE id = ?1", (id, Spelt(State::Unreadable))),
+            _ => self.run("UPDATE message SET state = ?2 WHERE id = ?1", (id, Spelt(State::Unreadable))),
         }
     }
 

@@ -8,7 +8,7 @@ use rusqlite::{Params, Row};
 use super::order::PLACE;
 use super::queue::CALLERS;
 use super::{Spelt, Store};
-use crate::api::{Attention, Call, Folded, Label, Message, PAGE_ROWS, Stage, State};
+use crate::api::{Attention, Call, Folded, Item, Label, Message, PAGE_ROWS, Stage, State};
 use crate::words::Query;
 
 /// An emergency text may go to several people at once, and has been confirmed if any of them has it.
@@ -65,11 +65,6 @@ impl Store {
         Ok(Some(self.message(id)?.unwrap_or_else(|| cleared(id))))
     }
 
-    pub fn is_agreement_under_way(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
-        let clause = "contact = ? AND is_agreement AND state IN ('waiting', 'saved')";
-        Ok(!self.messages_where(clause, [hex::encode(key.0)])?.is_empty())
-    }
-
     pub fn has_emergency(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
         let sql = "SELECT id FROM message WHERE contact = ? AND is_emergency LIMIT 1";
         Ok(self.value::<i64>(sql, [hex::encode(key.0)])?.is_some())
@@ -104,7 +99,9 @@ impl Store {
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
                 handled_at_ms, is_resent, count, is_demoted, is_agreement, call, author,
                 (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms, overdue, may_be_from_block,
-                {PLACE} AS shown_place, state = 'restored' AND pos IS NOT NULL AS is_divider
+                {PLACE} AS shown_place, state = 'restored' AND pos IS NOT NULL AS is_divider, item,
+                (SELECT claimed_name FROM contact WHERE key = message.contact) AS claimed_name,
+                EXISTS (SELECT 1 FROM contact WHERE key = message.contact AND is_walk_up) AS is_walk_up
                 FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
@@ -115,8 +112,13 @@ impl Store {
             if let Some(call) = &mut message.call {
                 call.clock_ahead_ms = row.get("clock_ahead_ms")?;
             }
+            if let Some(Item::Position { at }) = message.item {
+                message.directions = Some(self.directions(at));
+            }
             if message.state == State::Folded {
-                message.folded = Some(Folded { text: message.text.take(), file: message.file.take() });
+                let (item, directions) = (message.item.take(), message.directions.take());
+                message.folded =
+                    Some(Folded { text: message.text.take(), file: message.file.take(), item, directions });
             }
             Ok(message)
         })
@@ -196,6 +198,8 @@ fn cleared(id: i64) -> Message {
         revision: 0,
         contact: String::new(),
         name: String::new(),
+        claimed_name: None,
+        is_walk_up: false,
         state: State::Vacant,
         overdue: None,
         may_be_from_block: false,
@@ -212,6 +216,8 @@ fn cleared(id: i64) -> Message {
         is_agreement: false,
         text: None,
         file: None,
+        item: None,
+        directions: None,
         refusal: None,
         call: None,
         author: None,
@@ -226,6 +232,8 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         revision: row.get(1)?,
         contact: row.get(2)?,
         name: row.get(3)?,
+        claimed_name: row.get("claimed_name")?,
+        is_walk_up: row.get("is_walk_up")?,
         state: row.get::<_, Spelt<_>>(4)?.0,
         overdue: row.get::<_, Option<Spelt<_>>>("overdue")?.map(|by| by.0),
         may_be_from_block: row.get("may_be_from_block")?,
@@ -235,6 +243,8 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         is_emergency: row.get(7)?,
         text: row.get(8)?,
         file: row.get::<_, Option<Spelt<_>>>(9)?.map(|file| file.0),
+        item: row.get::<_, Option<Spelt<_>>>("item")?.map(|item| item.0),
+        directions: None,
         refusal: row.get::<_, Option<Spelt<_>>>(10)?.map(|refusal| refusal.0),
         written_at_ms: row.get(11)?,
         is_open: row.get(12)?,

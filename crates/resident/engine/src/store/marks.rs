@@ -62,7 +62,7 @@ impl Store {
         self.revise(|revisions| {
             let sql = format!(
                 "UPDATE message SET state = 'vacant', label = NULL, text = NULL, file = NULL, refusal = NULL,
-                    call = NULL, author = NULL, is_unread = 0, revision = ? WHERE id = ? AND {IS_SETTLED}"
+                    call = NULL, author = NULL, item = NULL, is_unread = 0, revision = ? WHERE id = ? AND {IS_SETTLED}"
             );
             self.run(&sql, (revisions.take(), message, keeps_log, self.open_since_ms()))?;
             self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])
@@ -93,7 +93,7 @@ impl Store {
     }
 
     /// Raises the revision only if a row changed, or two open pages would wake each other for ever.
-    fn amend(&self, sql: &str, params: impl Params + Copy) -> rusqlite::Result<()> {
+    pub(super) fn amend(&self, sql: &str, params: impl Params + Copy) -> rusqlite::Result<()> {
         self.revise(|revisions| {
             self.run(sql, params)?;
             if self.db.changes() > 0 {

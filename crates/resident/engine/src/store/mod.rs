@@ -5,6 +5,7 @@ mod backup;
 mod calls;
 mod contacts;
 mod events;
+mod family;
 mod gaps;
 mod history;
 mod marks;
@@ -21,9 +22,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 pub use contacts::Known;
+pub use family::{Side, Sought};
 use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
-use harbor_region::Plan;
+use harbor_region::{NodeId, Plan};
 pub use history::Waits;
 pub use profile::{Profile, Run};
 pub use room::Reserve;
@@ -52,7 +54,7 @@ const MIGRATIONS: [&str; 7] = [
 const SETTINGS: &str = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;
     PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY";
 /// More than the app has.
-const CACHED_STATEMENTS: usize = 160;
+const CACHED_STATEMENTS: usize = 200;
 
 /// Clones share one connection: the client writes through one, and the engine reads through another.
 #[derive(Clone)]
@@ -62,6 +64,8 @@ pub struct Store {
     now_ms: Rc<Cell<i64>>,
     /// Names are stored as the plan had them then, as the log outlasts a dispatcher's place in it.
     plan: Rc<RefCell<Option<Arc<Plan>>>>,
+    /// Positions are measured from here. Until the app has attached, it is the resident's home.
+    last_gateway: Rc<Cell<Option<NodeId>>>,
     space: Rc<Space>,
 }
 
@@ -76,7 +80,13 @@ impl Store {
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let space = Rc::new(Space::new(reserve));
-        let store = Self { db: Rc::new(db), now_ms: Rc::default(), plan: Rc::default(), space };
+        let store = Self {
+            db: Rc::new(db),
+            now_ms: Rc::default(),
+            plan: Rc::default(),
+            last_gateway: Rc::default(),
+            space,
+        };
         store.migrate()?;
         Ok(store)
     }
@@ -87,6 +97,10 @@ impl Store {
 
     pub fn use_plan(&self, plan: Arc<Plan>) {
         self.plan.replace(Some(plan));
+    }
+
+    pub fn note_gateway(&self, attached: Option<NodeId>, home: NodeId) {
+        self.last_gateway.set(attached.or(self.last_gateway.get()).or(Some(home)));
     }
 
     fn migrate(&self) -> Result<(), Problem> {

@@ -13,6 +13,7 @@ pub struct Profile {
     pub is_walk_up: bool,
     pub is_moved_out: bool,
     pub shares_name: Option<bool>,
+    pub gives_name: bool,
 }
 
 /// One start of the app, and what marked its folder then.
@@ -36,7 +37,8 @@ impl Store {
 
     pub fn profile(&self) -> rusqlite::Result<Profile> {
         self.db.query_row(
-            "SELECT plan, secret, home, name, is_restored, is_walk_up, is_moved_out, shares_name FROM profile",
+            "SELECT plan, secret, home, name, is_restored, is_walk_up, is_moved_out, shares_name,
+                gives_name FROM profile",
             [],
             |row| {
                 let identity = Option::zip(row.get(1)?, row.get(2)?);
@@ -47,7 +49,8 @@ impl Store {
                     is_restored: row.get(4)?,
                     is_walk_up: row.get(5)?,
                     is_moved_out: row.get(6)?,
-shares_name: row.get(7)?,
+                    shares_name: row.get(7)?,
+                    gives_name: row.get(8)?,
                 })
             },
         )
@@ -74,6 +77,10 @@ shares_name: row.get(7)?,
 
     pub fn set_shares_name(&self, is_shared: bool) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET shares_name = ?", [is_shared])
+    }
+
+    pub fn set_gives_name(&self, is_given: bool) -> rusqlite::Result<()> {
+        self.run("UPDATE profile SET gives_name = ?", [is_given])
     }
 
     pub fn set_moved_out(&self, is_moved_out: bool) -> rusqlite::Result<()> {

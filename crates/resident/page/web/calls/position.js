@@ -1,4 +1,4 @@
-// The caller's position, for the emergency dialog. A call never waits for it.
+// Where this device is. A call never waits for that.
 
 import { choice } from "../dialogs/dialog.js";
 import { el } from "../dom.js";
@@ -9,7 +9,26 @@ import { memo, setMemo } from "../memos.js";
 const ROUGHEST_M = 500;
 /** Someone on foot is still near where they were this long ago. */
 const OLDEST_MS = 60_000;
+const ASKING = { enableHighAccuracy: true, maximumAge: OLDEST_MS };
+/** With no network to help it, a receiver needs most of this. */
+const LONGEST_SEARCH_MS = 60_000;
 const DECLINED = "declined position";
+
+/** @returns {Promise<import("../types.js").Degrees?>} */
+export function locate() {
+  return new Promise((resolve) =>
+    navigator.geolocation.getCurrentPosition(
+      (fix) => resolve(ifExact(fix)),
+      () => resolve(null),
+      { ...ASKING, timeout: LONGEST_SEARCH_MS },
+    ),
+  );
+}
+
+/** @param {GeolocationPosition} fix */
+function ifExact({ coords: { latitude, longitude, accuracy } }) {
+  return accuracy <= ROUGHEST_M ? { latitude, longitude } : null;
+}
 
 /** A checkbox, which asks the device for as long as it is ticked. */
 export class PositionChoice {
@@ -44,10 +63,10 @@ export class PositionChoice {
     if (!this.#box.checked) return;
     this.#note.textContent = t("Looking…");
     const tell = () => (this.#note.textContent = this.position ? t("Found") : t("Not found. Say where you are."));
-    const take = (/** @type {GeolocationPosition} */ { coords: { latitude, longitude, accuracy } }) => {
-      if (accuracy <= ROUGHEST_M) this.position = { latitude, longitude };
+    const take = (/** @type {GeolocationPosition} */ fix) => {
+      this.position = ifExact(fix) ?? this.position;
       tell();
     };
-    this.#watch = navigator.geolocation.watchPosition(take, tell, { enableHighAccuracy: true, maximumAge: OLDEST_MS });
+    this.#watch = navigator.geolocation.watchPosition(take, tell, ASKING);
   }
 }

@@ -107,6 +107,15 @@ export function whereabouts({ position, gateway, gateway_position, is_unshared }
   if (!position)
     return is_unshared ? t("Home: {home}", { home: gateway }) : t("Near {gateway}, no position", { gateway });
   const [east, north] = [position.east_km - gateway_position.east_km, position.north_km - gateway_position.north_km];
+  return t("{distance} {direction} of {gateway}", {
+    distance: distance(Math.hypot(east, north)),
+    direction: wind((Math.atan2(east, north) * 180) / Math.PI),
+    gateway,
+  });
+}
+
+/** @param {number} bearing In degrees, clockwise from north */
+export function wind(bearing) {
   const winds = [
     t("north"),
     t("northeast"),
@@ -117,12 +126,7 @@ export function whereabouts({ position, gateway, gateway_position, is_unshared }
     t("west"),
     t("northwest"),
   ];
-  const wind = winds.at(Math.round((Math.atan2(east, north) * winds.length) / (2 * Math.PI))) ?? "";
-  return t("{distance} {direction} of {gateway}", {
-    distance: distance(Math.hypot(east, north)),
-    direction: wind,
-    gateway,
-  });
+  return winds.at(Math.round((bearing * winds.length) / 360) % winds.length) ?? "";
 }
 
 /** @param {number} km */

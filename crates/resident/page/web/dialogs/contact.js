@@ -29,6 +29,7 @@ export function showAddContact(from = "") {
   const card = el("textarea", { required: true, rows: 3, className: "code", spellcheck: false });
   card.placeholder = t("Paste their card, link or whole message");
   const name = el("input", { required: true, autofocus: isKnown, autocomplete: "off", dir: "auto" });
+  if (isKnown) name.value = from.claimed_name ?? "";
   const found = el("p", { className: "hint", role: "status" });
   let suggested = "";
 

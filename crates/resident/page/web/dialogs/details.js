@@ -2,6 +2,7 @@
 
 import { ask, status } from "../backend.js";
 import { button, el } from "../dom.js";
+import { showPassOn } from "../family/pass-on.js";
 import { t } from "../language.js";
 import { nameOf } from "../words.js";
 import { copyButton, field, form, showConfirm, showDialog } from "./dialog.js";
@@ -25,7 +26,12 @@ export function showDetails(conversation, revision) {
     );
   const trusting = (/** @type {Trust} */ trust) => () => ask("set_trust", { contact, trust });
   const groups = safety_number.split(" ").map((group) => el("span", {}, `${group} `));
-  const newName = el("input", { value: is_named ? name : "", required: true, autocomplete: "off", dir: "auto" });
+  const newName = el("input", {
+    value: is_named ? name : (conversation.claimed_name ?? ""),
+    required: true,
+    autocomplete: "off",
+    dir: "auto",
+  });
   const rename = () => ask("add_contact", { card, name: newName.value, replace: false }).then(() => dialog.close());
   const clear = () => {
     const warning = status().me?.is_desk
@@ -59,7 +65,12 @@ export function showDetails(conversation, revision) {
           trust === "accepted" && closing(t("Mark as verified"), trusting("verified"), "primary"),
           el("hr"),
           form([field(t("Name"), newName)], trust === "stranger" ? t("Accept as a contact") : t("Rename"), rename, ""),
-          copyButton(t("Copy their card"), is_named ? `${name} ${card}` : card),
+          el(
+            "div",
+            { className: "pair" },
+            closing(t("Pass on their card"), () => showPassOn(conversation)),
+            copyButton(t("Copy their card"), is_named ? `${name} ${card}` : card),
+          ),
           el("hr"),
         ]),
     el(

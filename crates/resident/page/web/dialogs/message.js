@@ -2,6 +2,7 @@
 
 import { ask, status } from "../backend.js";
 import { button, el } from "../dom.js";
+import { showCheckIn } from "../family/check-in.js";
 import { t } from "../language.js";
 import { clock, isUnderWay, ownState } from "../words.js";
 import { copyButton, showConfirm, showDialog } from "./dialog.js";
@@ -39,10 +40,16 @@ export async function showMessage(shown) {
       isUnderWay(message) &&
         party !== "dispatch" &&
         button(t("Stop sending"), () => ask("cancel", { message: id }).then(close)),
-      state === "cancelled" &&
-        !message.is_resent &&
-        button(t("Send again"), () => ask("send_again", { message: id }).then(close)),
+      state === "cancelled" && !message.is_resent && button(t("Send again"), () => sendAgain(message).then(close)),
       !is_open && !isLogged && !isUnderWay(message) && button(t("Delete"), erase, "alarming"),
     ),
   );
+}
+
+/**
+ * An old check-in may no longer be true, so she writes a new one.
+ * @param {import("../types.js").Message} message
+ */
+export async function sendAgain({ id, item, contact }) {
+  await (item?.kind === "check_in" ? showCheckIn(contact) : ask("send_again", { message: id }));
 }

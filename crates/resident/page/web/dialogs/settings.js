@@ -2,6 +2,7 @@
 
 import { ask, status, viewed } from "../backend.js";
 import { button, el, fill } from "../dom.js";
+import { nameChoice } from "../family/own-name.js";
 import { decode, download, encode } from "../files.js";
 import { LANGUAGES, language, setLanguage, t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -36,6 +37,7 @@ export function showSettings() {
     t("Settings"),
     me.is_walk_up && el("p", { className: "note" }, walkUp),
     form([field(t("Name on your card"), name, home)], t("Save"), rename, ""),
+    nameChoice(),
     status().can_call && choice(sharesName, t("Give my name to the dispatch desks, for emergency calls")),
     el("hr"),
     languageField(() => {

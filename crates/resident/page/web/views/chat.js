@@ -92,7 +92,7 @@ function showHeader(conversation, shown) {
   byId("back").ariaLabel = t("Back to conversations") + (count > 0 ? `: ${count} ${t("unread")}` : "");
 
   byId("composer").hidden = trust === "blocked";
-  byId("attach").hidden = party === "dispatch" || party === "caller";
+  byId("attach").hidden = byId("send-position").hidden = party === "dispatch" || party === "caller";
   byId("chat-emergency").onclick = () => showEmergency(conversation);
   byId("details").onclick = () => showDetails(conversation, shown.revision);
 }

@@ -3,6 +3,8 @@
 import { newLabel, status, viewed } from "../backend.js";
 import { showAttach } from "../dialogs/attach.js";
 import { byId } from "../dom.js";
+import { withConsent } from "../family/consent.js";
+import { showSendPosition } from "../family/position.js";
 import { pickFiles } from "../files.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -78,7 +80,12 @@ function write(text) {
 function takeFiles(event, files) {
   if (!files?.length) return;
   event.preventDefault();
-  if (!form.hidden && !byId("attach").hidden) showAttach(to, [...files]);
+  if (!form.hidden && !byId("attach").hidden) attach([...files]);
+}
+
+/** @param {File[]} files */
+function attach(files) {
+  return withConsent(to, () => showAttach(to, files));
 }
 
 form.onsubmit = (/** @type {Event} */ event) => {
@@ -89,9 +96,11 @@ form.onsubmit = (/** @type {Event} */ event) => {
   problem.textContent = bytesIn(text) > longest ? t("This is too long for one message. Send it in parts.") : "";
   if (problem.textContent) return;
   const sending = { network: viewed, key, text, label: newLabel() };
-  handOver(sending).catch((error) => giveBack(sending, error));
-  write("");
-  draft.focus();
+  withConsent(to, () => {
+    handOver(sending).catch((error) => giveBack(sending, error));
+    write("");
+    draft.focus();
+  });
 };
 draft.oninput = () => write(draft.value);
 draft.onkeydown = (/** @type {KeyboardEvent} */ event) => {
@@ -103,7 +112,8 @@ draft.onkeydown = (/** @type {KeyboardEvent} */ event) => {
 // An office program puts a picture of the copied words beside them.
 draft.onpaste = (/** @type {ClipboardEvent} */ event) =>
   void (event.clipboardData?.types.includes("text/rtf") || takeFiles(event, event.clipboardData?.files));
-byId("attach").onclick = () => pickFiles({ multiple: true }, (files) => showAttach(to, files));
+byId("attach").onclick = () => pickFiles({ multiple: true }, attach);
+byId("send-position").onclick = () => withConsent(to, () => showSendPosition(to));
 byId("chat").ondrop = (event) => takeFiles(event, event.dataTransfer?.files);
 // A file that misses the conversation would replace the page.
 for (const drag of /** @type {const} */ (["dragover", "drop"])) {

@@ -2,9 +2,10 @@
 
 import { ask, status } from "../backend.js";
 import { showAddContact } from "../dialogs/contact.js";
-import { showMessage } from "../dialogs/message.js";
+import { sendAgain, showMessage } from "../dialogs/message.js";
 import { saveFile, showViewer } from "../dialogs/viewer.js";
 import { button, el, fill, icon, unseen } from "../dom.js";
+import { itemActions, itemHeading } from "../family/bubble.js";
 import { decode } from "../files.js";
 import { t } from "../language.js";
 import { showIn } from "../pictures.js";
@@ -55,7 +56,7 @@ export function bubble(message, setting) {
     own ? "ours" : "theirs",
     is_emergency && !handled_at_ms && "urgent",
     hasFailed(message) && "failed",
-    (is_resent || state === "cancelled") && "spent",
+    (is_resent || state === "cancelled" || state === "replaced") && "spent",
   ];
   const item = el(
     "li",
@@ -71,7 +72,9 @@ export function bubble(message, setting) {
       ),
     !own && message.author && el("strong", { className: "author", dir: "auto" }, message.author),
     message.may_be_from_block && el("strong", { className: "author" }, t("May have been written while blocked")),
+    message.item && itemHeading(message.item),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
+    itemActions(message, Boolean(own)),
     !own && text !== null && /HARBOR\d:/.test(text) && button(t("Add this card"), () => showAddContact(text), "inside"),
     file && attachment(message, file, setting),
     file && state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: t("Sent to the gateway") }),
@@ -125,7 +128,7 @@ export function showHandover(list, handover) {
 
 /** @param {Message} message */
 function failure(message) {
-  const { id, refusal } = message;
+  const { refusal } = message;
   const retry = refusal?.retry_at_ms
     ? ` ${t("Try again after {time}.", { time: clock(refusal.retry_at_ms + 59_999) })}`
     : "";
@@ -136,7 +139,7 @@ function failure(message) {
     ? ` ${t("If this app was put back from a copy, it may have been sent before.")}`
     : "";
   const why = refusal ? sentence(refusal.reason) + retry + limit + doubt : ownState(message)?.meaning;
-  const again = button(t("Send again"), () => ask("send_again", { message: id }), "inside");
+  const again = button(t("Send again"), () => sendAgain(message), "inside");
   return el("div", { className: "failure" }, el("p", {}, why), again);
 }
 

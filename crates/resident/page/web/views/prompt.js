@@ -6,8 +6,10 @@ import { whyWaiting } from "../calls/words.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { showBlock } from "../dialogs/details.js";
 import { button, byId, el, fill } from "../dom.js";
+import { walkUpRisk } from "../family/consent.js";
+import { nameChoice } from "../family/own-name.js";
 import { language, t } from "../language.js";
-import { ago, isUnderWay } from "../words.js";
+import { ago } from "../words.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {Conversation} from "../types.js" */
@@ -32,7 +34,20 @@ export function showPrompt(conversation, isNew) {
     calls.map(({ call, is_demoted, written_at_ms }) => [call, is_demoted, ago(written_at_ms)]),
     open_emergencies,
   ];
-  const look = JSON.stringify([question, details, language, isDesk, party, conversation.last?.state, whyWaiting()]);
+  const { claimed_name, is_named, last } = conversation;
+  const claim =
+    claimed_name && !is_named ? t("They say that they are {name}, which is unconfirmed.", { name: claimed_name }) : "";
+  const look = JSON.stringify([
+    question,
+    details,
+    claim,
+    status().me?.gives_name,
+    language,
+    isDesk,
+    party,
+    last?.state,
+    whyWaiting(),
+  ]);
   if (look === shownLook) return;
   if (question !== shownQuestion) settledAt = isNew ? 0 : performance.now() + SETTLE_MS;
   [shownLook, shownQuestion] = [look, question];
@@ -50,26 +65,19 @@ export function showPrompt(conversation, isNew) {
   } else if (consent === "forbidden") {
     parts = [el("p", {}, t("This network allows only emergency texts to and from a gateway’s own page."))];
   } else if (consent === "awaits_us") {
-    const risk = status().me?.is_walk_up
-      ? t("You use a gateway’s own page. Whoever runs that gateway could read what you two write.")
-      : t("They started on a gateway’s own page. Whoever runs that gateway could read their messages or pose as them.");
     parts = [
-      el("p", {}, `${risk} ${t("No text goes until you have both agreed. An emergency always does.")}`),
+      el("p", {}, `${claim} ${walkUpRisk()} ${t("Agree before you write. An emergency always goes.")}`),
       trust === "stranger" && answer(t("Block"), () => showBlock(conversation)),
       answer(t("Agree"), () => ask("agree", { contact }), "primary"),
     ];
-  } else if (consent === "awaits_them") {
-    const { last } = conversation;
-    parts = [
-      el("p", {}, t("You can write once they have agreed too. What you type is kept until then.")),
-      !(last && isUnderWay(last)) && answer(t("Ask again"), () => ask("agree", { contact })),
-    ];
   } else if (trust === "stranger" && !isDesk) {
     parts = [
-      el("p", {}, t("They are not a contact, and could be anyone who has your card.")),
+      el("p", {}, `${claim} ${t("They are not a contact, and could be anyone who has your card.")}`),
       answer(t("Block"), () => showBlock(conversation)),
       party === "person" && answer(t("Accept"), () => showAddContact(conversation), "primary"),
     ];
+  } else if (party === "person" && !last && !conversation.cleared && !isDesk) {
+    parts = [nameChoice()];
   }
   const hadFocus = byId("prompt").contains(document.activeElement);
   byId("prompt").className = mood;

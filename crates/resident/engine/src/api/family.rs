@@ -1,0 +1,73 @@
+//! What a message may carry besides words or a file, and what the resident knows of her family.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Conversation, Degrees, Message};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Item {
+    /// "I'm safe", or "I need supplies".
+    CheckIn {
+        needs_supplies: bool,
+        /// How many it speaks for.
+        people: Option<u8>,
+        /// It takes the place of its sender's earlier calls for supplies, which otherwise stand.
+        #[serde(default)]
+        replaces_need: bool,
+    },
+    /// "Are you safe?"
+    Ask,
+    Position {
+        at: Degrees,
+    },
+    /// Somebody else's. The name is the sender's for them, and may be empty.
+    Card {
+        name: String,
+        card: String,
+    },
+}
+
+/// How to find the position in a message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Directions {
+    /// A `geo:` link, which a map app opens.
+    pub link: String,
+    /// The gateway that the app last used, and the way from there, if the plan says where on Earth it is.
+    pub gateway: Option<String>,
+    pub bearing: Option<Bearing>,
+}
+
+/// As the crow flies.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Bearing {
+    pub km: f64,
+    /// Clockwise from true north.
+    pub degrees: u16,
+}
+
+/// Someone whom the resident checks in to, or who has checked in to her or asked after her.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Relative {
+    pub conversation: Conversation,
+    /// Their latest message of any kind, and their latest check-in.
+    pub heard: Option<Message>,
+    pub check_in: Option<Message>,
+    /// Their latest call for supplies, until they have said that it is over.
+    pub need: Option<Message>,
+    /// The same two of the resident's to them.
+    pub our_check_in: Option<Message>,
+    pub our_need: Option<Message>,
+    /// When she asked after them, if nothing has come since.
+    pub asked: Option<Message>,
+    /// They have asked after her since her last check-in.
+    pub is_asking: bool,
+    /// Nothing has come that they wrote in the last six hours.
+    pub is_silent: bool,
+    /// They are of her family and silent, and she has no question on its way or from the last hour.
+    pub is_worth_asking: bool,
+}
