@@ -152,7 +152,7 @@ impl Handshake {
                 let (custody, version) = Custody::of(&init)?;
                 let is_named = |neighbour: &&Neighbour| {
                     neighbour.link_tag() == custody.link_tag
-                        && bpv7::node_uri(neighbour.node).as_bytes() == init.node_id
+                        && bpv7::node_uri(neighbour.names[1]).as_bytes() == init.node_id
                         && !neighbour.we_dial()
                 };
                 let neighbour = neighbours.find(is_named).ok_or(Fault::Stranger)?;
@@ -209,7 +209,7 @@ impl Handshake {
     fn send_init(&self, neighbour: &Neighbour, nonce: Nonce, proof: Option<[u8; 16]>, outbox: &mut Outbox) {
         let custody = Custody { layout: LAYOUT, link_tag: neighbour.link_tag(), nonce, proof };
         let custody = postcard::to_allocvec(&(custody, VERSION)).expect("a Vec takes any number of bytes");
-        let node_id = bpv7::node_uri(neighbour.local);
+        let node_id = bpv7::node_uri(neighbour.names[0]);
         let init = Init {
             keepalive_s: pace::heartbeat(&neighbour.spec).as_secs().try_into().unwrap_or(u16::MAX),
             segment_mru: SEGMENT_MRU,
@@ -229,11 +229,11 @@ fn derive(neighbour: &Neighbour, keys: &NodeKeys, purpose: u8, from: NodeId, non
 }
 
 fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut Credentials) -> Terms {
-    let [sending_key, receiving_key] = [neighbour.local, neighbour.node].map(|from| {
+    let [sending_key, receiving_key] = neighbour.names.map(|from| {
         Key::new(derive(neighbour, &credentials.keys, b'K', from, nonces), credentials.rng.random())
     });
     let parley_keys = (peer != Peer::Own).then(|| {
-        Box::new([[neighbour.local, neighbour.node], [neighbour.node, neighbour.local]].map(|ends| {
+        Box::new([neighbour.names, [neighbour.names[1], neighbour.names[0]]].map(|ends| {
             let material =
                 [credentials.keys.gossip(), ends.map(|end| end.number().to_be_bytes()).as_flattened()]
                     .concat();
@@ -253,7 +253,8 @@ fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut 
 /// The acceptor's proof, and the terms. `nonces` has the dialler's first. What else the SESS_INITs
 /// say is fixed between our own nodes and is ignored, so altering it achieves nothing.
 fn own_terms(neighbour: &Neighbour, nonces: [Nonce; 2], credentials: &mut Credentials) -> ([u8; 16], Terms) {
-    let proof = derive(neighbour, &credentials.keys, b'P', neighbour.spec.b, &nonces);
+    let acceptor = neighbour.names[usize::from(neighbour.spec.a == neighbour.local)];
+    let proof = derive(neighbour, &credentials.keys, b'P', acceptor, &nonces);
     (std::array::from_fn(|index| proof[index]), terms(neighbour, Peer::Own, &nonces, credentials))
 }
 

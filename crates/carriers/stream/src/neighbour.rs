@@ -29,6 +29,10 @@ pub struct Neighbour {
     /// This node.
     pub local: NodeId,
     pub node: NodeId,
+    /// Those two, as the wire has them.
+    pub names: [NodeId; 2],
+    /// It is of another county, so no news passes.
+    pub is_guest: bool,
     /// Whether another make of bundle node stands between us.
     pub is_foreign: bool,
     pub news_lifetime: NewsLifetime,
@@ -44,13 +48,15 @@ impl Neighbour {
     pub fn all(plan: &Plan, local: NodeId, foreign: Foreign) -> impl Iterator<Item = Self> {
         plan.region.links.iter().enumerate().filter_map(move |(index, spec)| {
             let node = [(spec.a, spec.b), (spec.b, spec.a)].into_iter().find(|ends| ends.0 == local)?.1;
-            let public = *plan.key(local).and(plan.key(node))?;
+            let public = *plan.key(local).and(plan.peer_key(node))?;
             let (link, spec) = (LinkId(index as u16), spec.clone());
             Some(Self {
                 link,
                 spec,
                 local,
                 node,
+                names: plan.wire_names(local, node),
+                is_guest: plan.region.is_guest(node),
                 is_foreign: foreign.links.contains(&link),
                 news_lifetime: foreign.news_lifetime,
                 plan: None,

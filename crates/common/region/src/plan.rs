@@ -115,6 +115,14 @@ impl Plan {
         self.key(node).or_else(|| guest().map(|guest| &guest.key))
     }
 
+    /// How a node and its peer number each other on the wire. Two counties share no numbers, so across a border they
+    /// take the two highest, in the order of their keys.
+    pub fn wire_names(&self, node: NodeId, peer: NodeId) -> [NodeId; 2] {
+        let is_first = self.key(node).map(|key| key.0) < self.peer_key(peer).map(|key| key.0);
+        let across = [is_first, !is_first].map(|is_first| NodeId::numbered(u16::MAX - u16::from(is_first)));
+        if self.region.is_guest(peer) { across } else { [node, peer] }
+    }
+
     /// Where mail for a home waits, in order of preference. The home comes first, even if it is
     /// revoked, and there are at most 16. Empty for a node that is not in the region.
     pub fn heirs(&self, home: NodeId) -> &[NodeId] {

@@ -16,6 +16,7 @@
 //! | `stranded` | Its copy for a USB stick, if no path can take it |
 
 mod apps;
+mod border;
 mod context;
 mod custody;
 mod mirror;
@@ -27,8 +28,10 @@ mod transit;
 mod upkeep;
 mod whereabouts;
 
+pub use border::BorderStatus;
 pub use custody::record::BULLETIN_V1 as BULLETIN_RECORD;
 pub use custody::{Orphans, bundles_in_custody};
+pub use harbor_routing::BorderState;
 pub use harbor_routing::Hindrance;
 pub use mirror::{SecondFolder, mirrored_bundles};
 pub use node::{AppConnection, Node};

@@ -8,6 +8,7 @@ use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::apps::Apps;
+use crate::border::{self, BorderStatus};
 use crate::custody::Custody;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +33,9 @@ pub struct Status {
     /// The copies that this node keeps for others. They give way to its own mail, so they are not among its live bytes.
     #[serde(default)]
     pub mirrored_bytes: u64,
+    /// One for each neighbouring county.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub borders: Vec<BorderStatus>,
     pub store: StoreStatus,
     /// The memory that the index of bundles and their queues have reserved, used or not.
     pub table_bytes: u64,
@@ -108,6 +112,7 @@ impl Status {
             kept_for_repair: census.kept,
             mirror: None,
             mirrored_bytes: custody.copy_bytes(),
+            borders: border::status(custody, router),
             store: StoreStatus {
                 bundles: custody.index.len() as u64,
                 live_bytes: store.live_bytes.saturating_sub(custody.copy_bytes()),

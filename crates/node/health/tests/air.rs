@@ -91,7 +91,8 @@ fn messages_in_an_hour(waiting: Option<Lane>, spent: f64) -> usize {
     for now in (0..360).map(|step| Instant::ZERO + Duration::from_secs(10 * step)) {
         board.borrow_mut().publish(now, Record::default());
         board.borrow_mut().drive(now);
-        Tapped { carrier: &mut modem, id: CarrierId(0), riders: &[&board], now }.drive(now, &mut backlog);
+        Tapped { carrier: &mut modem, id: CarrierId(0), riders: &[&board], region: &Default::default(), now }
+            .drive(now, &mut backlog);
     }
     modem.messages
 }

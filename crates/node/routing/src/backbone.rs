@@ -38,7 +38,9 @@ pub(crate) fn choose(plan: &Plan, spec: &Segment) -> (BTreeSet<Pair>, Vec<Vec<f3
         }
     }
     let direct: BTreeSet<_> = ways.keys().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
-    for relay in members().filter(|&relay| !is_gateway(relay)) {
+    for relay in members()
+        .filter(|&relay| !is_gateway(relay) && !plan.region.is_guest(spec.members[usize::from(relay)]))
+    {
         for a in heard(relay).filter(|&a| is_gateway(a)) {
             for b in heard(relay).filter(|&b| is_gateway(b) && island(a) < island(b)) {
                 let ends = (island(a), island(b));

@@ -9,6 +9,7 @@ use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
 use harbor_region::{NodeId, Plan, Window};
 
+use crate::abroad::Chart;
 use crate::backbone;
 
 /// The rest of a store is kept for compaction and for emergencies.
@@ -71,6 +72,12 @@ pub struct Graph {
     /// The time that a byte needs on all links that are always open, and so more than on any path of them.
     pub(crate) links_s_per_byte: f64,
     pub(crate) fragile_ports: usize,
+    /// `None` for a region with no treaty.
+    pub(crate) chart: Option<Chart>,
+    /// By node.
+    is_guest: Vec<bool>,
+    /// The guests' full names, in order, and their places.
+    guests: Vec<(NodeId, NodeId)>,
 }
 
 impl CarrierId {
@@ -122,7 +129,13 @@ impl Layout {
 impl Graph {
     /// `carriers` has each carrier's segments.
     pub fn new(plan: Arc<Plan>, carriers: Vec<Vec<Segment>>) -> Self {
+        let mut guests = Vec::from_iter(plan.region.guests().iter().map(|guest| (guest.name, guest.node)));
+        guests.retain(|&(_, node)| plan.peer_key(node).is_some());
+        guests.sort_unstable();
         let mut graph = Self {
+            chart: Chart::new(&plan),
+            is_guest: plan.region.node_ids().map(|node| plan.region.is_guest(node)).collect(),
+            guests,
             ports_of: vec![Vec::new(); plan.region.nodes.len()],
             plan,
             segments: Vec::new(),
@@ -155,7 +168,7 @@ impl Graph {
         let (first, others) = (self.ports.len() as u32, spec.members.len().saturating_sub(1));
         let reached = |member: usize| spec.hearers.as_ref().map_or(others, |hearers| hearers[member].len());
         for (member, &node) in spec.members.iter().enumerate() {
-            if self.plan.key(node).is_some() {
+            if self.plan.peer_key(node).is_some() {
                 self.ports_of[node.index()].push(PortId(self.ports.len() as u32));
             }
             let (segment, reaches_all) = (self.segments.len(), reached(member) == others);
@@ -187,7 +200,9 @@ impl Graph {
                 self.ports_of(port.node).iter().map(|&own| self.port(own).segment).collect();
             let island = self.plan.island_of(port.node);
             let leads_to = match segments.len() {
-                count if count <= 1 || !self.is_metered(id) => (None, vec![], Some(id)),
+                count if count <= 1 || !self.is_metered(id) || self.is_guest(port.node) => {
+                    (None, vec![], Some(id))
+                }
                 _ if self.plan.islands()[island.index()].len() > 1 => (Some(island), vec![], None),
                 _ => (None, segments, None),
             };
@@ -200,6 +215,19 @@ impl Graph {
                 (port.twins, port.rank) = (twins, rank.try_into().unwrap_or(u8::MAX));
             }
         }
+    }
+
+    /// Whether it is a neighbour's node, at which every way ends.
+    pub fn is_guest(&self, node: NodeId) -> bool {
+        self.is_guest.get(node.index()) == Some(&true)
+    }
+
+    pub(crate) fn guest_named(&self, name: NodeId) -> Option<NodeId> {
+        self.guests.binary_search_by_key(&name, |guest| guest.0).ok().map(|place| self.guests[place].1)
+    }
+
+    pub(crate) fn crosses_border(&self, hop: Hop) -> bool {
+        self.is_guest(self.port(hop.to).node)
     }
 
     pub fn has_windows(&self) -> bool {

@@ -11,10 +11,12 @@
 //! | `topology` | All of the above, kept in step |
 //! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
 //! | `search` | The cheapest way to every node, with `calendar` and `clock` for planned windows |
+//! | `abroad` | Where mail for another county leaves this one |
 //! | `budget` | The hops that a bundle may still make, which rule out loops |
 //! | `queues` | The bundles that wait for each first hop |
 //! | `router` | The state machine that a node drives, and `outlook` for what it can be asked |
 
+mod abroad;
 mod backbone;
 mod budget;
 mod calendar;
@@ -34,6 +36,7 @@ mod topology;
 mod watch;
 mod wire;
 
+pub use abroad::{BorderState, Exit};
 pub use graph::{CarrierId, Graph, Hop, PortId};
 pub use links::Loss;
 pub use outlook::Hindrance;

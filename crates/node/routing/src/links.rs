@@ -81,6 +81,8 @@ pub(crate) struct Links {
     /// Every metered port that some fact names.
     records: FxHashMap<PortId, Record>,
     fragile_down: usize,
+    /// The links to guests that some fact names. Only their near ends speak.
+    borders: BTreeSet<Hop>,
     ailing: BTreeSet<(NodeId, Hop)>,
     /// By set of twins: the last time that one of their nodes went down or came back.
     losses: FxHashMap<usize, Loss>,
@@ -175,6 +177,7 @@ impl Links {
         self.calls.note(graph, hop, self.state(hop), fact);
         let was_down = self.facts.insert(hop, fact).is_some_and(|old| old.state == State::Down);
         let is_down = fact.state == State::Down;
+        self.borders.extend((graph.crosses_border(hop) && !graph.is_metered(hop.from)).then_some(hop));
         let end = (graph.port(hop.from).node, hop);
         _ = if fact.state == State::Ailing { self.ailing.insert(end) } else { self.ailing.remove(&end) };
         if graph.layout(hop.from).is_fragile() {
@@ -218,6 +221,7 @@ impl Links {
         match (self.state(hop), self.state(hop.reversed())) {
             (Some(State::Foreign), _) => true,
             (Some(near), Some(far)) => near.is_up() && far.is_up(),
+            (Some(near), None) => near.is_up() && self.borders.contains(&hop),
             _ => false,
         }
     }
@@ -264,7 +268,11 @@ impl Links {
                 continue;
             }
             for &from in graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port)) {
-                for hop in graph.neighbours(from).map(|to| Hop { from, to }).filter(|&hop| leads(hop)) {
+                for hop in graph
+                    .neighbours(from)
+                    .map(|to| Hop { from, to })
+                    .filter(|&hop| leads(hop) && !graph.crosses_border(hop))
+                {
                     let is_end = !passes_foreign && self.state(hop) == Some(State::Foreign);
                     if is_end { &mut ends } else { &mut open }.push(graph.port(hop.to).node);
                 }

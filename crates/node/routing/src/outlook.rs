@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Instant, Lane};
+use harbor_bundle::{Instant, Lane, Trail};
 use harbor_carrier::Capacity;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
@@ -152,9 +152,12 @@ impl Router {
         if self.reaches(target) {
             return Outlook::Fast;
         }
-        self.absorb(now);
+        let exit = self.exit(now, text_for(target), Trail::NONE);
+        if exit.is_some_and(|exit| exit.is_by_ip) {
+            return Outlook::Fast;
+        }
         let tree = self.trees.get(now, &self.topology, text_for(target), Terms::Priced);
-        let step = tree.step(target).filter(|step| !step.is_blocked);
+        let step = exit.map(|exit| exit.step).or_else(|| tree.step(target)).filter(|step| !step.is_blocked);
         let is_last_mile = tree.has_fiber || self.reaches_abroad();
         step.map_or(Outlook::NoPath, |step| Outlook::Slow { wait: step.wait, is_last_mile })
     }
@@ -207,7 +210,8 @@ impl Router {
 
     fn shortest_way(&mut self, now: Instant, journey: Journey) -> Vec<Hop> {
         self.absorb(now);
+        let exit = self.trees.exit(now, &self.topology, journey, Terms::Shortest, Trail::NONE);
         let tree = self.trees.get(now, &self.topology, journey, Terms::Shortest);
-        tree.way(&self.topology.graph, journey.target).collect()
+        tree.way(&self.topology.graph, exit.map_or(journey.target, |exit| exit.guest)).collect()
     }
 }

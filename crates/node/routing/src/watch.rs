@@ -94,7 +94,7 @@ impl Watch {
                 }
                 None => link.last_drop.is_some() || now - self.started >= START_UP,
             };
-            let state = match link.is_up && link.is_heard {
+            let state = match link.is_up && (link.is_heard || graph.crosses_border(hop)) {
                 true if self.is_ailing => State::Ailing,
                 true if now < link.unstable_until => State::Unstable,
                 true => word

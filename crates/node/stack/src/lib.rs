@@ -165,8 +165,9 @@ impl<D: Disk> Stack<D> {
         self.drive_bulletins(now);
         loop {
             let riders: &[&RefCell<dyn Rider>] = &[&self.bulletins.spread, &self.board];
-            let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, now };
-            let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, now };
+            let region = &self.config.plan.region;
+            let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, region, now };
+            let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, region, now };
             self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
             if !(self.stick.drive(now, &mut self.node, &self.bulletins) | self.drive_bulletins(now)) {
                 return;
@@ -381,7 +382,7 @@ impl<D: Disk> Stack<D> {
 
 /// Only the radio's segments are metered.
 fn news_room(plan: &Plan) -> impl Fn(Way) -> usize {
-    |(_, segment)| harbor_radio::news_room_bytes(&plan.region.channels[usize::from(segment.0)])
+    |(_, segment)| harbor_radio::news_room_bytes(&plan.region, &plan.region.channels[usize::from(segment.0)])
 }
 
 fn foreign(config: &Config) -> Foreign<'_> {

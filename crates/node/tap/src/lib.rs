@@ -10,7 +10,7 @@ use harbor_carrier::{
     Arrival, Backlog, Carrier, Contact, ContactState, Event, Parcel, Queue, SegmentId, Ticket, Urgency,
     Verdict,
 };
-use harbor_region::NodeId;
+use harbor_region::{NodeId, Region};
 use harbor_routing::CarrierId;
 
 pub use express::Express;
@@ -68,6 +68,8 @@ pub struct Tapped<'a, C> {
     pub id: CarrierId,
     /// Of two with the same urgency, the first speaks first.
     pub riders: &'a [&'a RefCell<dyn Rider>],
+    /// Riders hear nothing of its guests.
+    pub region: &'a Region,
     pub now: Instant,
 }
 
@@ -96,6 +98,11 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
     fn poll_event(&mut self) -> Option<Event> {
         loop {
             let event = self.carrier.poll_event()?;
+            if let Event::Arrived { from, .. } | Event::Changed(from, _) = event
+                && self.region.is_guest(from.peer)
+            {
+                return Some(event);
+            }
             let mut riders = self.riders.iter().map(|rider| rider.borrow_mut());
             if let Event::News { from, .. }
             | Event::Arrived { from, .. }

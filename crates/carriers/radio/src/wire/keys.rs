@@ -40,6 +40,11 @@ impl Key {
         Self(blake3::derive_key("harbor radio gossip", keys.gossip()))
     }
 
+    /// For the frames of a channel that counties share. Anyone can work it out, so it vouches for nothing.
+    pub fn public() -> Self {
+        Self(blake3::derive_key("harbor radio shared channel", &[]))
+    }
+
     /// Only this node has it. It is costly.
     pub fn own(keys: &NodeKeys) -> Self {
         Self(keys.pair_with(&keys.public()).derive("harbor radio proof"))

@@ -221,7 +221,9 @@ impl Receiver {
         match payload {
             Payload::Bundle(bundle) => self.hand_over(bundle, segment, neighbour, outbox)?,
             Payload::Control(message) => {
-                outbox.events.push_back(Event::News { from: neighbour.contact(), bytes: message });
+                outbox.events.extend(
+                    (!neighbour.is_guest).then(|| Event::News { from: neighbour.contact(), bytes: message }),
+                );
             }
             Payload::Probe if !is_own => {}
             Payload::Confirmed(list) if !is_own => return Ok(Some(ForSender::Confirmed(list))),

@@ -35,8 +35,8 @@ impl Writer {
     pub fn new(neighbour: &Neighbour, terms: &Terms) -> Self {
         Self {
             key: terms.sending_key.clone(),
-            source: neighbour.local,
-            destination: neighbour.node,
+            source: neighbour.names[0],
+            destination: neighbour.names[1],
             first_sequence: terms.first_sequence,
             news_lifetime: neighbour.news_lifetime,
             segment_mru: match terms.peer {

@@ -149,6 +149,11 @@ impl Index {
             .filter(move |(_, entry)| entry.fingerprint == fingerprint)
     }
 
+    /// Those that name a node abroad, or have come from there.
+    pub fn with_passports(&self) -> impl Iterator<Item = (Key, Entry)> {
+        self.entries.passports.iter().filter_map(|(key, _)| Some((key, self.get(key)?)))
+    }
+
     /// The key must be free.
     pub fn insert(&mut self, key: Key, entry: Entry) {
         self.entries.insert(key, entry);

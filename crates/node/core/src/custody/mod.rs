@@ -340,8 +340,8 @@ impl<D: Disk> Custody<D> {
     pub fn keep(&mut self, key: Key, since: Second) {
         self.index.update(key, |entry| {
             (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false));
-            entry.trail = Trail::NONE;
         });
+        self.set_trail(key, Trail::NONE);
         self.store.flag(key);
         self.set_exposed(key, false);
         self.stop_counting(key);
@@ -365,6 +365,16 @@ impl<D: Disk> Custody<D> {
             self.destinations.add(&Entry { course, ..entry }, bytes);
         }
         self.index.update(key, |entry| entry.course = course);
+    }
+
+    pub fn set_trail(&mut self, key: Key, trail: Trail) {
+        if let Some(entry) = self.index.get(key).filter(|entry| entry.trail != trail) {
+            self.count_again(key);
+            let bytes = self.store.record_len(key).unwrap_or(0);
+            self.destinations.subtract(&entry, bytes);
+            self.destinations.add(&Entry { trail, ..entry }, bytes);
+            self.index.update(key, |entry| entry.trail = trail);
+        }
     }
 
     pub fn park(&mut self, key: Key, until: Second) {

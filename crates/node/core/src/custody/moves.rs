@@ -87,8 +87,9 @@ impl<D: Disk> Custody<D> {
             let claim = Claim::of(held.bundle.envelope.kind, standing);
             self.can_store(claim).then(|| self.rewrite(key, &held).ok())??;
         }
+        self.set_trail(key, route.trail);
         self.index.update(key, |entry| {
-            (entry.marks, entry.trail) = (entry.marks.after(route).with_standing(standing), route.trail);
+            entry.marks = entry.marks.after(route).with_standing(standing);
             if !is_repair {
                 (entry.tries, entry.lane) = (0, held.bundle.lane());
             }
@@ -133,6 +134,12 @@ impl<D: Disk> Custody<D> {
     fn can_take(&self, bundle: &Bundle, can_leave: impl FnOnce() -> bool) -> bool {
         let claim = Claim::of(bundle.envelope.kind, bundle.route.standing);
         let bytes = bundle.envelope.sealed.len() as u64;
+        if bundle.route.trail.is_imported() && !self.has_room_for_imports(claim, bytes) {
+            return self.has_room_for_imports(Claim::FirstEmergency, bytes)
+                && self.has_room_to_pass(claim, bytes)
+                && can_leave()
+                && self.can_store(claim);
+        }
         // A note is what sets its mailbox's mail moving.
         let is_fair = claim.is_emergency()
             || bundle.envelope.kind == Kind::Note

@@ -73,6 +73,8 @@ pub struct Destinations {
     held: FxHashMap<(Mailbox, Holding), Held>,
     /// Of all emergencies, the count and the bytes.
     emergencies: (u64, u64),
+    /// The same of all that has come from other counties.
+    imports: (u64, u64),
     file_bytes: u64,
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
@@ -113,10 +115,13 @@ impl Destinations {
         if is_file(more_bytes) { held.bytes } else { held.short_bytes.into() }
     }
 
+    fn totals(&mut self, entry: &Entry) -> impl Iterator<Item = &mut (u64, u64)> {
+        let emergencies = entry.marks.is_emergency().then_some(&mut self.emergencies);
+        emergencies.into_iter().chain(entry.trail.is_imported().then_some(&mut self.imports))
+    }
+
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
-        if entry.marks.is_emergency() {
-            self.emergencies = (self.emergencies.0 + 1, self.emergencies.1 + bytes as u64);
-        }
+        self.totals(entry).for_each(|total| *total = (total.0 + 1, total.1 + bytes as u64));
         let held = self.held.entry(Self::of(entry)).or_default();
         self.file_bytes += bytes as u64 - u64::from(short_bytes(bytes));
         held.count += 1;
@@ -126,8 +131,8 @@ impl Destinations {
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
-        if entry.marks.is_emergency() {
-            self.emergencies = match self.emergencies {
+        for total in self.totals(entry) {
+            *total = match *total {
                 (count @ 2.., held_bytes) => (count - 1, held_bytes.saturating_sub(bytes as u64)),
                 _ => (0, 0),
             };
@@ -350,6 +355,20 @@ impl<D: Disk> Custody<D> {
         self.store.room_bytes() + self.aside.bytes
             >= sealed_bytes + OVERHEAD_BYTES + claim.reserve_bytes(self.quota_bytes)
             && (!is_file(sealed_bytes) || claim.is_emergency() || self.fits_disk(sealed_bytes))
+    }
+
+    /// Whether mail from other counties would still leave room for this one's own. The last part is for what can leave
+    /// again at once.
+    pub(super) fn has_room_for_imports(&self, claim: Claim, more_bytes: u64) -> bool {
+        let percent = match claim {
+            Claim::Bulk | Claim::Text => 30,
+            Claim::Relief | Claim::UrgentRelief | Claim::FurtherEmergency => 35,
+            Claim::Emergency => 40,
+            Claim::FirstEmergency => 45,
+        };
+        self.percent_full_with(more_bytes) < CROWDED_PERCENT
+            || self.destinations.imports.1 * 100 < self.quota_bytes * percent
+                && self.destinations.imports.0 * 100 < MAX_BUNDLES * percent
     }
 
     /// The bytes of a sender's own bundles.

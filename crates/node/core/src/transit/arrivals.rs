@@ -12,6 +12,7 @@ use super::refusals::SHORTEST_REST;
 use super::standoffs::can_stand_off;
 use super::{Handed, Transit};
 use crate::apps::Apps;
+use crate::border::Border;
 use crate::context::Context;
 use crate::custody::{Ack, Role};
 use crate::whereabouts::Whereabouts;
@@ -68,13 +69,22 @@ impl Transit {
         whereabouts: &mut Whereabouts,
         (carrier, arrival): (CarrierId, Arrival),
         came_by: Option<Hop>,
-        bundle: Bundle,
+        mut bundle: Bundle,
     ) -> Option<Verdict> {
+        let border = came_by.and_then(|hop| Border::of(cx.routes.graph(), hop));
+        if border.is_some_and(|border| !border.import(cx.routes.graph(), &mut bundle)) {
+            cx.tally.drop("not_for_borders");
+            return Some(Verdict::Kept);
+        }
         let (now, target, to) = (cx.now, bundle.route.target, bundle.envelope.to);
         let is_expired = bundle.age >= bundle.envelope.lifetime.duration();
         if is_expired || !bundle.envelope.is_within_limits() {
             cx.tally.drop(if is_expired { "expired" } else { "oversized" });
             return Some(Verdict::Kept);
+        }
+        if border.is_some_and(|border| !self.shares.admits(now, border, &bundle.envelope)) {
+            cx.tally.drop("pushed_back");
+            return Some(Verdict::Full);
         }
         if let Some(hop) = came_by {
             cx.routes.handle_arrival(now, hop.from, bundle.route.overland);
@@ -85,6 +95,7 @@ impl Transit {
                 cx.custody.take_in(now, bundle, || true);
             }
         } else {
+            let charge = border.and_then(|border| self.shares.stamp(cx, border, &mut bundle));
             let sealed_bytes = bundle.envelope.sealed.len() as u32;
             let journey = Journey { target, lane: bundle.lane(), sealed_bytes };
             let may_stand_off = target != cx.me && can_stand_off(bundle.envelope.kind);
@@ -116,9 +127,11 @@ impl Transit {
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };
+            charge.into_iter().for_each(|charge| self.shares.charge(charge));
             peer.inspect(|&peer| self.standoffs.note_taken(now, peer, sealed_bytes));
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
-            if let Some(hop) = came_by.filter(|hop| cx.routes.graph().is_metered(hop.from))
+            if let Some(hop) =
+                came_by.filter(|hop| border.is_none() && cx.routes.graph().is_metered(hop.from))
                 && let Some(entry) =
                     cx.custody.index.get(key).filter(|it| is_shadowed(cx.routes.graph(), cx.me, it))
             {

@@ -8,6 +8,7 @@ use harbor_store::Disk;
 
 use super::InFlight;
 use super::manifests::Manifests;
+use crate::border::Border;
 use crate::context::Context;
 
 pub struct CarrierBacklog<'a, 'b, D> {
@@ -73,11 +74,12 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
 
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
         let bundle = self.cx.custody.redeem(ticket).and_then(|(key, _)| self.cx.custody.bundle(now, key));
-        let Some((mut bundle, &(_, budget, _))) = bundle.zip(self.in_flight.get(&ticket)) else {
+        let Some((mut bundle, &(hop, budget, _))) = bundle.zip(self.in_flight.get(&ticket)) else {
             self.in_flight.remove(&ticket);
             return None;
         };
         bundle.route.budget = budget;
+        Border::of(self.cx.routes.graph(), hop).inspect(|border| border.export(&mut bundle));
         Some(bundle)
     }
 

@@ -30,6 +30,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
+use crate::border::{Shares, Ways};
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
@@ -75,6 +76,8 @@ pub struct Transit {
     shadows: Shadows,
     manifests: Manifests,
     hurry: Hurry,
+    ways: Ways,
+    shares: Shares,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -91,6 +94,7 @@ impl Transit {
         });
         if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
             self.recall(cx);
+            self.ways.review(cx);
             if !std::mem::replace(&mut self.was_cut_off, cx.routes.is_cut_off()) && self.was_cut_off {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
@@ -137,6 +141,7 @@ impl Transit {
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
         self.passed.shrink(now);
+        self.ways.shrink(now);
         self.standoffs.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());

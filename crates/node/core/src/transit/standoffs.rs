@@ -114,7 +114,9 @@ fn other_link<D>(cx: &mut Context<D>, journey: Journey, other: NodeId) -> Option
     let peers = links.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
     let step_to = |hop| {
         let journey = Journey { target: peer(cx, hop), lane: Lane::Bulk, ..journey };
-        let is_usable = journey.target != other && cx.routes.is_flowing(cx.now, journey);
+        let is_usable = journey.target != other
+            && !graph.is_guest(journey.target)
+            && cx.routes.is_flowing(cx.now, journey);
         cx.routes
             .route(cx.now, journey)
             .filter(|step| is_usable && step.hop == hop && !step.has_window && step.wait < BACKING_OFF)

@@ -116,12 +116,16 @@ impl Evidence {
         target: NodeId,
         since: Second,
     ) -> Option<NodeId> {
-        if target != entry.to.home || entry.lane.is_urgent() || cx.routes.has_route(cx.now, target) {
+        if target != entry.to.home
+            || target.is_abroad()
+            || entry.lane.is_urgent()
+            || cx.routes.has_route(cx.now, target)
+        {
             return None;
         }
         let gone_at = *self.gone_homes.entry(target).or_insert(cx.custody.clock.second(cx.now));
         let (heir, plan) = (cx.routes.keeper(cx.now, target)?, cx.routes.graph().plan());
-        let has_mirror = plan.island_of(heir) == plan.island_of(target);
+        let has_mirror = !heir.is_abroad() && plan.island_of(heir) == plan.island_of(target);
         ((has_mirror || gone_at <= since) && !cx.routes.reaches(heir)).then_some(heir)
     }
 
@@ -158,7 +162,8 @@ impl Evidence {
         let loss = *self.losses.entry(target).or_insert_with(|| cx.routes.last_loss(cx.now, target));
         // A copy never passes the node at which it waits, and one with no link has no mirror to hand it back.
         let plan = cx.routes.graph().plan();
-        let is_alone = |_: &Loss| plan.islands()[plan.island_of(target).index()].len() == 1;
+        let is_alone =
+            |_: &Loss| !target.is_abroad() && plan.islands()[plan.island_of(target).index()].len() == 1;
         let end_lost_at = loss.filter(is_alone).and_then(|_| cx.routes.last_loss_of(target)).map(|it| it.at);
         let has_passed = |loss: &Loss| {
             let has_crossed = since < self.crossed_before && left_at.plus(CROSSING) <= loss.at;

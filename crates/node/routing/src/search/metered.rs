@@ -33,6 +33,19 @@ const SCATTER_FACTOR: f64 = 3.0;
 /// A channel of no more modems than this runs out of duty long before it runs out of time.
 const TRUNK_MODEMS: usize = 6;
 
+fn scarcity(layout: &Layout, is_urgent: bool) -> f64 {
+    match layout.spec.capacity {
+        Capacity::Metered { duty: Some(duty) } if !is_urgent => {
+            duty.window.div_duration_f64(duty.allowance).max(METERED_FACTOR)
+        }
+        _ => METERED_FACTOR,
+    }
+}
+
+pub(crate) fn idle_hop_cost(layout: &Layout, is_urgent: bool) -> u64 {
+    (1e6 * layout.spec.delay.as_secs_f64() * scarcity(layout, is_urgent)).min(DEAREST) as u64
+}
+
 impl Search<'_> {
     pub(super) fn transmit(&mut self, from: PortId, layout: &Layout, label: Label) {
         let View { graph, loads, me, .. } = *self.view;
@@ -48,13 +61,8 @@ impl Search<'_> {
         let load = if self.quotes[from.index()].is_some() { loads.load(from) } else { Load::default() };
         let quote = load.quote(&layout.spec, self.class.tier, self.shared_s[port.segment]);
         let hop_s = layout.spec.delay.as_secs_f64() + self.sending_s(layout);
-        let scarcity = match layout.spec.capacity {
-            Capacity::Metered { duty: Some(duty) } if !is_urgent => {
-                duty.window.div_duration_f64(duty.allowance)
-            }
-            _ => 1.0,
-        };
-        let cost_of = |price: f64| (1e6 * hop_s * scarcity.max(METERED_FACTOR) * price).min(DEAREST) as u64;
+        let scarcity = scarcity(layout, is_urgent);
+        let cost_of = |price: f64| (1e6 * hop_s * scarcity * price).min(DEAREST) as u64;
         let crowds = layout.crowds.get((from.0 - layout.ports.start) as usize).filter(|_| !port.reaches_all);
         let start = label.cost + self.tolls()[0];
         let cost = start + cost_of(self.sender_price(from, quote.price, crowds.is_some()));

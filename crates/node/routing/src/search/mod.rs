@@ -18,6 +18,7 @@ use crate::graph::{Graph, Hop, Layout};
 use crate::links::{Record, Since, State};
 use crate::loads::{Loads, Quote, Tier};
 use crate::topology::Topology;
+pub(crate) use metered::idle_hop_cost;
 
 /// A port that has refused urgent bundles, or long kept them waiting, is worth about five hops more.
 const SHUNNED: u64 = 15_000_000;
@@ -26,7 +27,7 @@ const SHUNNED: u64 = 15_000_000;
 const URGENT_TOLLS: [u64; 2] = [600_000_000, 20_000_000];
 const TOLLS: [u64; 2] = [1 << 40, 1 << 32];
 /// A hop that has just gone down. Mail for a node that is restarting gathers next to it.
-const BLOCKED: u64 = 1 << 48;
+pub(crate) const BLOCKED: u64 = 1 << 48;
 /// Only urgent bundles get through a node whose disk is failing. For the rest, any way that works is better.
 const AILING: u64 = 1 << 47;
 /// Keeps the sum of all prices on a way under that, and under what doubtful fiber adds.
@@ -174,6 +175,10 @@ impl Tree {
         Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links, has_trunk })
     }
 
+    pub fn cost(&self, target: NodeId) -> Option<u64> {
+        self.label(target).map(|label| label.cost)
+    }
+
     /// Whether even the best way there leads through a node whose disk is failing.
     pub fn is_ailed(&self, target: NodeId) -> bool {
         self.label(target).is_some_and(|label| label.is_ailed)
@@ -208,7 +213,9 @@ impl<'a> Search<'a> {
     }
 
     fn leave(&mut self, node: NodeId, mut label: Label) {
-        if node != self.view.me && self.view.graph.largest_to_relay(node) < self.class.fits {
+        if node != self.view.me && self.view.graph.largest_to_relay(node) < self.class.fits
+            || self.view.graph.is_guest(node)
+        {
             return;
         }
         if self.class.tier != Tier::Urgent && self.view.topology.is_ailing(node) {

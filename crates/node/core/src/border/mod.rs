@@ -1,0 +1,92 @@
+//! Mail between counties.
+//!
+//! Each county has names of its own for nodes, so a bundle is renamed as it crosses. A border passes residents' mail
+//! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air. `ways` keeps a bundle's
+//! trail, and finds it a new course when no way is left.
+
+mod shares;
+mod ways;
+
+use harbor_bundle::{Budget, Bundle, Kind};
+use harbor_region::CountyCode;
+use harbor_routing::{BorderState, Graph, Hop, Router};
+use harbor_store::Disk;
+use serde::{Deserialize, Serialize};
+
+use crate::custody::{Custody, Place};
+use crate::whereabouts;
+pub use shares::Shares;
+pub use ways::{Ways, turn_to_heir};
+
+/// What one node knows of a border.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BorderStatus {
+    pub county: CountyCode,
+    pub name: String,
+    pub state: BorderState,
+    /// The bundles at this node that are about to cross it, or are for that county and have no way there.
+    pub waiting: u64,
+    pub waiting_bytes: u64,
+}
+
+/// The two sides of a hop to a guest.
+#[derive(Clone, Copy)]
+pub struct Border {
+    ours: CountyCode,
+    theirs: CountyCode,
+    hop: Hop,
+}
+
+impl Border {
+    /// `None` if the peer is one of this region's own.
+    pub fn of(graph: &Graph, hop: Hop) -> Option<Self> {
+        let region = &graph.plan().region;
+        Some(Self {
+            ours: region.code()?,
+            theirs: region.guest(graph.contact(hop).peer)?.name.county()?,
+            hop,
+        })
+    }
+
+    pub fn export(self, Bundle { envelope, route, .. }: &mut Bundle) {
+        envelope.to = envelope.to.across(self.ours, self.theirs);
+        route.target = route.target.across(self.ours, self.theirs);
+        // The other side heeds neither, and these take the fewest bits.
+        (route.overland, route.budget.metered) = (false, 0);
+    }
+
+    /// False if it is nothing that a border passes. A neighbour's word that fiber is cut must not change routes here.
+    pub fn import(self, graph: &Graph, Bundle { envelope, route, .. }: &mut Bundle) -> bool {
+        envelope.to.home = envelope.to.home.seen_from(self.ours);
+        route.target = route.target.seen_from(self.ours);
+        (route.overland, route.budget) = (false, Budget::FULL);
+        route.trail.crossings = route.trail.crossings.saturating_add(1);
+        // A guest's place in the plan is nobody's address.
+        if graph.is_guest(route.target) {
+            route.target = envelope.to.home;
+        }
+        !graph.is_guest(envelope.to.home)
+            && (envelope.kind != Kind::Note || whereabouts::crosses_borders(&envelope.sealed))
+    }
+}
+
+pub fn status<D: Disk>(custody: &Custody<D>, router: &Router) -> Vec<BorderStatus> {
+    let region = &router.graph().plan().region;
+    let blank = |(county, state)| {
+        let name = region.county(county)?.name.clone();
+        Some(BorderStatus { county, name, state, waiting: 0, waiting_bytes: 0 })
+    };
+    let mut borders = Vec::from_iter(router.borders().into_iter().filter_map(blank));
+    let queued = router.all_queues().filter_map(|queue| {
+        Some((region.guest(queue.contact.peer)?.name, u64::from(queue.bundles), queue.sealed_bytes))
+    });
+    let parked = custody.index.with_passports().filter(|(_, entry)| matches!(entry.place, Place::Parked(_)));
+    let parked =
+        parked.map(|(key, entry)| (entry.course.target, 1, custody.sealed_bytes(key, &entry).into()));
+    for (node, bundles, bytes) in queued.chain(parked) {
+        if let Some(border) = borders.iter_mut().find(|border| Some(border.county) == node.county()) {
+            (border.waiting, border.waiting_bytes) = (border.waiting + bundles, border.waiting_bytes + bytes);
+        }
+    }
+    borders
+}

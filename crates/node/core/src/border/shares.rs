@@ -1,0 +1,99 @@
+//! Holds each neighbour to its share of this county's air, as a gateway does a sender.
+//!
+//! A neighbour has a virtual clock for urgent mail and for each other lane, which runs on the *tolls* of its mail: the time that the scarcest
+//! port on the way needs to send it and earn back the duty. What is ahead of that clock is deferred, whatever age it
+//! claims, and what is far ahead travels in a later lane. Nothing is refused or dropped for this.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::{Bundle, Deferral, Envelope, Instant, Kind, Lane, Standing};
+use harbor_region::CountyCode;
+use harbor_routing::Journey;
+
+use super::Border;
+use crate::context::Context;
+
+/// A neighbour's part of a port is one in this many. Its links divide that, as each could bring any amount.
+const PARTS: u32 = 2;
+/// Its urgent mail passes all our texts, however it is deferred.
+const URGENT_PARTS: u32 = 4;
+/// What a bundle costs on each hop besides its sealed bytes.
+const OVERHEAD_BYTES: u32 = 8;
+/// A clock may be this far ahead before anything is deferred.
+const BURST: Duration = Duration::from_secs(240);
+/// And this far before urgent mail is demoted, and before texts travel as bulk.
+const MOST_URGENT_LEAD: Duration = Duration::from_secs(3600);
+const MOST_TEXT_LEAD: Duration = Duration::from_secs(12 * 3600);
+
+/// A note makes work for the node that opens it, and may earn a reply. So a neighbour's are taken at only this pace
+/// for each byte, after a burst that is enough for 4,000 evacuees.
+const NOTE_BYTE: Duration = Duration::from_millis(10);
+const MOST_NOTE_LEAD: Duration = Duration::from_secs(4500);
+
+#[derive(Default)]
+pub struct Shares {
+    clocks: BTreeMap<(CountyCode, Lane), Instant>,
+    notes: BTreeMap<CountyCode, Instant>,
+}
+
+/// What a clock will read, if the bundle is taken.
+pub struct Charge((CountyCode, Lane), Instant);
+
+impl Shares {
+    /// False for a note that must wait on the other side.
+    pub fn admits(&mut self, now: Instant, border: Border, envelope: &Envelope) -> bool {
+        if envelope.kind != Kind::Note {
+            return true;
+        }
+        let clock = self.notes.entry(border.theirs).or_insert(now);
+        let has_room = *clock - now <= MOST_NOTE_LEAD;
+        if has_room {
+            *clock = now.max(*clock) + NOTE_BYTE * envelope.sealed.len() as u32;
+        }
+        has_room
+    }
+
+    /// `None` if it needs no air here.
+    pub fn stamp<D>(&self, cx: &mut Context<D>, border: Border, bundle: &mut Bundle) -> Option<Charge> {
+        let toll = toll(cx, bundle)?;
+        let clock = |lane: Lane| (border.theirs, if lane.is_urgent() { Lane::Emergency } else { lane });
+        let lead = |lane| self.clocks.get(&clock(lane)).map_or(Duration::ZERO, |&clock| clock - cx.now);
+        if bundle.lane().is_urgent() && lead(bundle.lane()) > MOST_URGENT_LEAD {
+            bundle.route.standing = Standing::Demoted;
+        }
+        if bundle.lane() == Lane::Text && lead(Lane::Text) > MOST_TEXT_LEAD {
+            bundle.route.standing = Standing::Excess;
+        }
+        let lead = lead(bundle.lane());
+        if let Some(wait) =
+            lead.checked_sub(BURST).filter(|&it| bundle.age + it > bundle.route.deferral.duration())
+        {
+            bundle.route.deferral = Deferral::at_least(bundle.age + wait);
+        }
+        let (graph, region) = (cx.routes.graph(), &cx.routes.graph().plan().region);
+        let theirs = region.guests().iter().filter(|guest| guest.name.county() == Some(border.theirs));
+        let links =
+            theirs.flat_map(|guest| graph.ports_of(guest.node)).filter(|&&port| !graph.is_metered(port));
+        let parts = if bundle.lane().is_urgent() { URGENT_PARTS } else { PARTS }
+            * if graph.is_metered(border.hop.from) { 1 } else { links.count() as u32 };
+        Some(Charge(clock(bundle.lane()), cx.now + lead + toll * parts))
+    }
+
+    pub fn charge(&mut self, Charge(clock, reading): Charge) {
+        self.clocks.insert(clock, reading);
+    }
+}
+
+/// The neighbour chooses the target, which may be near and send it on by a slow way.
+fn toll<D>(cx: &mut Context<D>, bundle: &Bundle) -> Option<Duration> {
+    let (to, sealed_bytes) = (bundle.envelope.to, bundle.envelope.sealed.len() as u32 + OVERHEAD_BYTES);
+    let mut places = Vec::from_iter(cx.directory.claimants(to).map(|claimant| claimant.at));
+    places.extend(cx.routes.keeper(cx.now, to.home).filter(|&keeper| keeper != bundle.route.target));
+    let tolls = places.into_iter().chain([bundle.route.target]).filter_map(|target| {
+        let journey = Journey { target, lane: bundle.lane(), sealed_bytes };
+        cx.routes.route(cx.now, journey).filter(|step| step.metered_hops > 0 || step.has_window)?;
+        Some(cx.routes.toll(cx.now, journey))
+    });
+    tolls.max()
+}

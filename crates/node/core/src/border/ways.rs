@@ -1,0 +1,137 @@
+//! The course of a bundle whose target is abroad, or in a part of this county that only a neighbour may reach.
+
+use std::time::Duration;
+
+use harbor_bundle::{Bundle, Call, Instant, Route, Trail};
+use harbor_region::NodeId;
+use harbor_routing::Journey;
+use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
+use crate::whereabouts::crosses_borders;
+
+/// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
+const SPARE_CROSSINGS: usize = 16;
+/// A bundle with no way left rests for half its age, within these limits, and then sets out again.
+const RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(1800)];
+const LONGEST_URGENT_REST: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub struct Ways {
+    /// The bundles with no way left, and the ends of their rests.
+    lost: FxHashMap<(Key, Fingerprint), Instant>,
+    doubted_fiber: bool,
+}
+
+impl Ways {
+    /// Adds to a bundle's trail what this county has found, and says what to route it as. Or else how long it must rest.
+    pub fn steer<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        key: Key,
+        entry: &Entry,
+        journey: Journey,
+    ) -> Result<Journey, Duration> {
+        let usual =
+            journey.target.is_abroad().then(|| cx.routes.exit(cx.now, journey, Trail::NONE)).flatten();
+        let Some(usual) = usual else { return Ok(journey) };
+        let most_crossings = SPARE_CROSSINGS + 2 * cx.routes.graph().plan().region.counties().len();
+        let may_cross = entry.trail.crossings < most_crossings.try_into().unwrap_or(u8::MAX);
+        if let Some(exit) = cx.routes.exit(cx.now, journey, entry.trail).filter(|_| may_cross) {
+            self.lost.remove(&(key, entry.fingerprint));
+            cx.custody.set_trail(key, exit.trail);
+            // The router's queues know no trails, and may move a bundle to any exit that becomes the usual one.
+            return Ok(if exit.guest == usual.guest {
+                journey
+            } else {
+                Journey { target: exit.guest, ..journey }
+            });
+        }
+        let longest = if entry.marks.is_emergency() { LONGEST_URGENT_REST } else { RESTS[1] };
+        let rest = (entry.age(cx.custody.clock.second(cx.now)) / 2).clamp(RESTS[0], longest);
+        let until = *self.lost.entry((key, entry.fingerprint)).or_insert(cx.now + rest);
+        Err((until - cx.now).max(RESTS[0]))
+    }
+
+    /// The course of a bundle that is about to be routed. One that has rested tries its home and that county's refuge
+    /// in turn.
+    pub fn address<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        key: Key,
+        entry: &mut Entry,
+        course: Course,
+    ) -> Course {
+        let Some(code) = cx.routes.graph().plan().region.code().filter(|_| course.target.is_abroad()) else {
+            return course;
+        };
+        if course.target.county() == Some(code) && cx.routes.has_route(cx.now, course.target.seen_from(code))
+        {
+            return Course { target: course.target.seen_from(code), ..course };
+        }
+        if self.lost.get(&(key, entry.fingerprint)).is_none_or(|&until| cx.now < until) {
+            return course;
+        }
+        self.lost.remove(&(key, entry.fingerprint));
+        cx.tally.count("set_out_again");
+        entry.trail = entry.trail.afresh();
+        cx.custody.set_trail(key, entry.trail);
+        let home = entry.to.home;
+        // Such a note is only for the node that it is bound for.
+        if entry.role == Role::Note && entry.to.hint != 0 {
+            return course;
+        }
+        let refuge = cx.routes.graph().plan().region.refuge_of(home).into_iter();
+        let mut refuge = refuge.filter(|_| course.target.county() == home.county());
+        let heir = refuge.find(|&heir| cx.routes.takes(cx.now, heir, entry.needs_disk()));
+        Course::to(heir.unwrap_or(home), Stage::Open)
+    }
+
+    /// When the fiber is back, the mail that waits here counts on it again.
+    pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if !std::mem::replace(&mut self.doubted_fiber, cx.routes.doubts_fiber()) || self.doubted_fiber {
+            return;
+        }
+        let overland = cx.custody.index.with_passports().filter(|(_, entry)| entry.trail.is_overland);
+        for (key, entry) in Vec::from_iter(overland) {
+            cx.custody.set_trail(key, entry.trail.afresh());
+            if entry.course.target.is_abroad() && matches!(entry.place, Place::Leaving(_)) {
+                cx.custody.requeue(key);
+            }
+        }
+    }
+
+    pub fn shrink(&mut self, now: Instant) {
+        self.lost.retain(|_, until| now < *until + RESTS[1]);
+        self.lost.shrink_to(2 * self.lost.len());
+    }
+}
+
+/// For a bundle that goes to an heir, as this target has no route.
+pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
+    if target.is_abroad() {
+        // They were dead ends for another target. The count of borders runs on, as two counties may disagree.
+        entry.trail.dead_ends = Trail::NONE.dead_ends;
+        cx.custody.set_trail(key, entry.trail);
+    } else {
+        send_round(cx, key, entry, target);
+    }
+}
+
+/// The county may only be cut in two, so a spare goes round by a neighbour, unless this is one.
+fn send_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, target: NodeId) -> Option<Key> {
+    let code = cx.routes.graph().plan().region.code()?;
+    (!entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
+    let node = cx.routes.way_round(cx.now, target, entry.to.home)?;
+    let bundle = cx.custody.peek(cx.now, key)?;
+    let may_cross = match entry.role {
+        Role::Note => crosses_borders(&bundle.envelope.sealed),
+        // A call moves on to another desk by itself.
+        _ => Call::of(&bundle.envelope).is_none(),
+    };
+    let stage = if node.seen_from(code) == target { entry.course.stage } else { Stage::Open };
+    let route = Route { trail: entry.trail.afresh(), ..Course::to(node, stage).onto(bundle.route) };
+    may_cross.then(|| cx.take_in(Bundle { route, ..bundle }))?.inspect(|_| cx.tally.count("sent_round"))
+}

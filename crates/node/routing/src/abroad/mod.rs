@@ -1,0 +1,213 @@
+//! Ways to the nodes of other counties.
+//!
+//! The search ends at the neighbours' nodes, which are *guests* in the plan. Beyond them only the `chart` is known. A
+//! bundle leaves by the guest with the least cost to it and distance from it, of those that are nearer to its target
+//! than this node is. If there is none, this county becomes a dead end on the bundle's [`Trail`], and no later way
+//! passes through it. So each border brings a bundle nearer or rules a county out, and no news need cross.
+
+mod chart;
+mod parts;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Trail};
+use harbor_region::{CountyCode, NodeId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::links::State;
+use crate::search::{BLOCKED, Terms, Tree, idle_hop_cost};
+use crate::topology::Topology;
+use crate::{Hop, Journey, Router, Step};
+pub(crate) use chart::Chart;
+use chart::{District, NO_WAY, RADIO_HOP};
+pub(crate) use parts::Parts;
+
+/// What a hop by radio is taken to need, in a county that has no channel to go by.
+const USUAL_HOP: Duration = Duration::from_millis(350);
+const USUAL_HOP_COST: u64 = 3_500_000;
+/// Guests whose costs are within this part of a hop share the mail, as their loads are not known.
+const TIE_PARTS: u64 = 4;
+/// Each has a distance for every gate.
+const MOST_BEARINGS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BorderState {
+    #[default]
+    Down,
+    Radio,
+    Ip,
+}
+
+/// Where a bundle should leave this county.
+#[derive(Clone, Copy, Debug)]
+pub struct Exit {
+    pub guest: NodeId,
+    /// With what this county adds to it.
+    pub trail: Trail,
+    /// The way to the guest. Its wait is for the whole journey.
+    pub(crate) step: Step,
+    /// Links should carry it all the way.
+    pub(crate) is_by_ip: bool,
+}
+
+/// How far some district is.
+struct Bearing {
+    from_here: u32,
+    from_gates: Box<[u32]>,
+}
+
+/// What has been worked out from the chart. No fault changes it.
+#[derive(Default)]
+pub(crate) struct Bearings(FxHashMap<(District, Trail), Bearing>);
+
+/// What one search says of the ways out.
+pub(crate) struct Approaches {
+    /// For each gate, the least cost of a guest, and those that cost about that.
+    gates: Vec<Option<(u64, Vec<NodeId>)>>,
+    hop: Duration,
+    hop_cost: u64,
+}
+
+impl Approaches {
+    pub fn new(topology: &Topology, chart: &Chart, tree: &Tree, is_urgent: bool) -> Self {
+        let mut channels = Vec::from_iter(topology.graph.segments.iter().filter(|it| it.is_metered()));
+        channels.sort_by_key(|it| it.spec.delay);
+        let (hop, hop_cost) = channels
+            .get(channels.len() / 2)
+            .map_or((USUAL_HOP, USUAL_HOP_COST), |it| (it.spec.delay, idle_hop_cost(it, is_urgent)));
+        // Emergencies gather at one guest, so that they never collide with each other beyond it.
+        let margin = if is_urgent { 0 } else { hop_cost / TIE_PARTS };
+        let gates = chart.gates.iter().map(|gate| {
+            let costs = || gate.guests.iter().filter_map(|&guest| Some((tree.cost(guest)?, guest)));
+            let (least, first) = costs().min()?;
+            let close = costs().filter(|&(cost, guest)| guest == first || cost < least + margin);
+            Some((least, close.map(|(_, guest)| guest).collect()))
+        });
+        Self { gates: gates.collect(), hop, hop_cost }
+    }
+}
+
+/// One search, and all else that the choice of an exit needs.
+pub(crate) struct Choice<'a> {
+    pub topology: &'a Topology,
+    pub chart: &'a Chart,
+    pub tree: &'a Tree,
+    pub approaches: &'a Approaches,
+    pub bearings: &'a mut Bearings,
+}
+
+impl Choice<'_> {
+    pub fn exit(&mut self, target: NodeId, mut trail: Trail) -> Option<Exit> {
+        if target.county() == Some(self.chart.code) {
+            trail = trail.with_dead_end(self.chart.code)?;
+        }
+        let exit = self.best(target, trail);
+        // After a sign of a cut, only fiber that is seen to cross the border speaks for the fiber beyond it.
+        let graph = &self.topology.graph;
+        let is_by_fiber = |exit: Exit| {
+            self.tree.way(graph, exit.guest).next().is_some_and(|last| {
+                graph.layout(last.from).is_fragile() && self.tree.cost(exit.guest) < Some(BLOCKED)
+            })
+        };
+        if trail.is_overland || !self.topology.fiber.is_in_doubt() || exit.is_some_and(is_by_fiber) {
+            return exit;
+        }
+        self.best(target, Trail { is_overland: true, ..trail })
+    }
+
+    /// A way that is blocked or doubtful is the last resort.
+    fn best(&mut self, target: NodeId, trail: Trail) -> Option<Exit> {
+        let tree = self.tree;
+        let is_open = |exit: &Exit| tree.cost(exit.guest) < Some(BLOCKED);
+        let onward = self.cheapest(target, trail);
+        onward.filter(is_open).or_else(|| {
+            let aside = trail.with_dead_end(self.chart.code).and_then(|trail| self.cheapest(target, trail));
+            aside.filter(is_open).or(onward).or(aside)
+        })
+    }
+
+    fn cheapest(&mut self, target: NodeId, trail: Trail) -> Option<Exit> {
+        let Self { topology, chart, tree, approaches, .. } = *self;
+        let district = chart.district_of(target)?;
+        let bearing = self.bearings.of(chart, chart.district_of(topology.me)?, district, trail);
+        let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { bearing.from_here };
+        let gates = chart.gates.iter().zip(&approaches.gates).zip(&bearing.from_gates);
+        let by_gates =
+            gates.filter(|&(_, &distance)| distance < limit).filter_map(|((gate, approach), &distance)| {
+                let (cost, guests) = approach.as_ref()?;
+                // From a gateway too, the first hop by radio leads only to the edge of its district.
+                let first = if gate.is_outlying { RADIO_HOP } else { distance.min(RADIO_HOP / 4 * 3) };
+                Some((
+                    *cost,
+                    distance.saturating_add(first),
+                    guests[(district + topology.me.index()) % guests.len()],
+                ))
+            });
+        let itself = topology.graph.guest_named(target).and_then(|guest| Some((tree.cost(guest)?, 0, guest)));
+        let part_cost = approaches.hop_cost / u64::from(RADIO_HOP);
+        let (_, beyond, guest) = itself
+            .into_iter()
+            .chain(by_gates)
+            .min_by_key(|&(cost, beyond, _)| cost + u64::from(beyond) * part_cost)?;
+        let mut step = tree.step(guest)?;
+        step.wait += approaches.hop * (beyond / RADIO_HOP);
+        let is_by_ip = beyond < RADIO_HOP
+            && step.metered_hops == 0
+            && !step.has_window
+            && tree.cost(guest) < Some(BLOCKED);
+        Some(Exit { guest, trail, step, is_by_ip })
+    }
+}
+
+impl Bearings {
+    fn of(&mut self, chart: &Chart, here: District, target: District, trail: Trail) -> &Bearing {
+        if self.0.len() > MOST_BEARINGS {
+            self.0.clear();
+        }
+        self.0.entry((target, Trail { crossings: 0, ..trail })).or_insert_with(|| {
+            let distances = chart.distances(target, trail);
+            let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
+            Bearing { from_here: distances[here], from_gates }
+        })
+    }
+}
+
+impl Router {
+    /// `None` if no way is left for a bundle with this trail.
+    pub fn exit(&mut self, now: Instant, journey: Journey, trail: Trail) -> Option<Exit> {
+        self.absorb(now);
+        self.trees.exit(now, &self.topology, journey, Terms::Priced, trail)
+    }
+
+    /// Whether there has been a sign that fiber is cut.
+    pub fn doubts_fiber(&self) -> bool {
+        self.topology.fiber.is_in_doubt()
+    }
+
+    /// The best that is known to join this county to each neighbour.
+    pub fn borders(&self) -> BTreeMap<CountyCode, BorderState> {
+        let (Topology { graph, links, .. }, mut borders) = (&self.topology, BTreeMap::new());
+        for guest in graph.plan.region.guests() {
+            for (&to, county) in
+                graph.ports_of(guest.node).iter().zip(guest.name.county().into_iter().cycle())
+            {
+                let own =
+                    graph.neighbours(to).filter(|&from| graph.plan.key(graph.port(from).node).is_some());
+                let state = |hop: Hop| match graph.is_metered(to) {
+                    true if [hop.from, hop.to].iter().any(|&port| links.record(port).out_since.is_some()) => {
+                        BorderState::Down
+                    }
+                    true if links.state(hop) != Some(State::Down) => BorderState::Radio,
+                    false if links.is_live(hop) && self.reaches(graph.port(hop.from).node) => BorderState::Ip,
+                    _ => BorderState::Down,
+                };
+                let best: &mut BorderState = borders.entry(county).or_default();
+                *best = own.map(|from| state(Hop { from, to })).fold(*best, Ord::max);
+            }
+        }
+        borders
+    }
+}
