@@ -221,10 +221,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn visit(session: &mut Session) -> anyhow::Result<()> {
-    let name = session.visit(Instant::now() + VISIT_WAIT)?;
-    complain(format_args!(
-        "You are a visitor of a network that calls itself {name:?}. Your own does not vouch for it."
-    ));
+    let (name, has_treaty) = session.visit(Instant::now() + VISIT_WAIT)?;
+    match has_treaty {
+        true => {
+            complain(format_args!("You are a visitor of {name:?}, which has a treaty with your own network."))
+        }
+        false => complain(format_args!(
+            "You are a visitor of a network that calls itself {name:?}. Your own does not vouch for it."
+        )),
+    }
+    Ok(())
+}
+
+/// In a host county, help comes from its desks.
+fn call_at_host(session: &mut Session) -> anyhow::Result<()> {
+    if !session.status().counties.is_empty() {
+        mail::await_plan(session, true)?;
+    }
+    if session.status().host.is_some() {
+        visit(session)?;
+        complain("The call goes to its desks. `harbor app list --visit` shows their answers.");
+    }
     Ok(())
 }
 
@@ -261,6 +278,9 @@ fn await_plan_for_cards(session: &mut Session, contacts: &[String]) -> anyhow::R
 
 fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyhow::Result<Exit> {
     await_plan_for_cards(session, script.contacts())?;
+    if matches!(script, Script::Call(_) | Script::Send(_)) && script.contacts().is_empty() {
+        call_at_host(session)?;
+    }
     match script {
         Script::Send(args) => return send::run(session, args),
         Script::CheckIn(args) => return family::check_in(session, args),

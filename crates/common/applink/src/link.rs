@@ -86,6 +86,7 @@ pub struct Link<T: Speech> {
     /// All that an app will say to a stranger.
     for_stranger: Option<Packet<T>>,
     stranger: Option<Stranger>,
+    host: Option<Arc<Plan>>,
     lanes: Lanes,
     window: Window,
     incoming: Option<Incoming>,
@@ -108,6 +109,12 @@ impl Link<ToNode> {
     /// failing, the link asks it for its plan. It never opens, and carries nothing else.
     pub fn ask_strangers_for_plans(&mut self) {
         self.for_stranger = Some(ToNode::Bulletin(BulletinRequest::PlanAfter(0)).into());
+    }
+
+    /// The link also opens to a gateway of this other county, which [`Event::Opened`] gives by its full name. Packets
+    /// then name nodes as that county does.
+    pub fn trust_host(&mut self, plan: Arc<Plan>) {
+        self.host = Some(plan);
     }
 
     pub fn stranger(&self) -> Option<Stranger> {
@@ -142,6 +149,7 @@ impl<T: Speech> Link<T> {
             node: None,
             for_stranger: None,
             stranger: None,
+            host: None,
             lanes: Lanes::default(),
             window: Window::new(),
             incoming: None,
@@ -227,10 +235,10 @@ impl<T: Speech> Link<T> {
         self.last_heard = now;
         self.phase = Phase::Open(match std::mem::replace(&mut self.phase, Phase::Failed) {
             Phase::Dialling(handshake, plan) => {
-                let (keys, gateway) = noise::verify(*handshake, record, &plan)?;
+                let (keys, gateway) = noise::verify(*handshake, record, &plan, self.host.take().as_deref())?;
                 match gateway {
                     Ok(gateway) => {
-                        self.node = Some(gateway.node);
+                        self.node = Some(NodeId::numbered(gateway.node.number()));
                         self.events.push_back(Event::Opened(gateway));
                     }
                     Err(stranger) => {

@@ -65,6 +65,7 @@ pub fn verify(
     mut handshake: HandshakeState,
     record: &[u8],
     plan: &Plan,
+    host: Option<&Plan>,
 ) -> Result<(TransportState, Result<Gateway, Stranger>), LinkError> {
     let payload =
         read(&mut handshake, LinkError::check_version(record, false)?).ok_or(LinkError::Impostor)?;
@@ -74,7 +75,9 @@ pub fn verify(
         if gateway.plan_serial > plan.serial { LinkError::UnknownToOldPlan } else { LinkError::Impostor };
     let stranger = Stranger { node: gateway.node, key, error };
     let keys = handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?;
-    Ok((keys, if stranger.is_of(plan) { Ok(gateway) } else { Err(stranger) }))
+    let county = host.filter(|host| stranger.is_of(host)).and_then(|host| host.region.code());
+    let abroad = county.map(|code| Gateway { node: gateway.node.in_county(code), ..gateway });
+    Ok((keys, if stranger.is_of(plan) { Ok(gateway) } else { abroad.ok_or(stranger) }))
 }
 
 fn write(handshake: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, LinkError> {

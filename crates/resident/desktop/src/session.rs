@@ -151,11 +151,12 @@ impl Session {
     }
 
     /// From now on the session is the resident's identity in another network: the one that has a gateway in reach by
-    /// `deadline`, or else one that they are visiting. It returns that network's name.
-    pub fn visit(&mut self, deadline: Instant) -> anyhow::Result<String> {
+    /// `deadline`, or else one that they are visiting. It returns that network's name, and whether it has a treaty.
+    pub fn visit(&mut self, deadline: Instant) -> anyhow::Result<(String, bool)> {
         self.me()?;
         let in_reach = |status: &Status| match &status.detour {
             Some(Detour::Visit { network, .. }) => Some(network.clone()),
+            _ if status.host.is_some() => status.host.clone(),
             _ => status.visits.iter().find(|it| it.status.gateway.is_some()).map(|it| it.network.clone()),
         };
         self.wait_until(Some(deadline), |status| in_reach(status).is_some())?;
@@ -166,7 +167,7 @@ impl Session {
             self.status.visits.drain(..).find(|it| it.network == network).context("the visit has ended")?;
         (self.visited, self.status) = (Some(network), visit.status);
         self.host.iter_mut().for_each(|host| host.first_revision = self.status.revision);
-        Ok(visit.name)
+        Ok((visit.name, visit.has_treaty))
     }
 
     fn exchange<T: DeserializeOwned>(&mut self, command: &impl serde::Serialize) -> anyhow::Result<T> {

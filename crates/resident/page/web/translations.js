@@ -29,6 +29,11 @@ export default {
   "Still waiting to be sent: “{text}”": ["Aún sin enviar: «{text}»", "Poko voye: “{text}”", "仍未发出：“{text}”"],
   "Add this to your call?": ["¿Añadir esto a su llamada?", "Ajoute sa nan apèl ou a?", "要把这段话加入你的呼叫吗？"],
   "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "你自己的网络就在附近。"],
+  "You are in “{name}”, which carries your messages by treaty. Its desks are the nearest.": [
+    "Está en «{name}», que lleva sus mensajes por convenio. Sus centrales son las más cercanas.",
+    "Ou nan “{name}”, ki pote mesaj ou yo gras a yon akò. Se sant li yo ki pi pre.",
+    "你现在在“{name}”，它根据协议为你传送消息。它的调度台离你最近。",
+  ],
   "You are visiting “{name}”, which is not your own network.": [
     "Está de visita en «{name}», que no es su red.",
     "W ap vizite “{name}”, ki pa rezo pa w.",
@@ -668,6 +673,11 @@ export default {
     "已连接：消息几秒内送达",
   ],
   "Your last message got through": ["Su último mensaje sí llegó", "Dènye mesaj ou a rive", "您的上一条消息已送达"],
+  "No treaty reaches their county now: messages to it wait": [
+    "Ahora ningún convenio llega a su condado: los mensajes hacia allí esperan",
+    "Pa gen akò ak konte moun sa a kounye a: mesaj pou la ap tann",
+    "目前与对方所在的县没有协议：发往那里的消息正在等待",
+  ],
   "Their area is cut off: messages to it wait": [
     "Su zona está incomunicada: los mensajes hacia allí esperan",
     "Zòn moun sa a koupe: mesaj pou la ap tann",
@@ -1480,10 +1490,15 @@ export default {
     "Voye jiska {size}, oswa tann yon koneksyon rapid.",
     "请发送不超过 {size} 的文件，或等待快速连接恢复。",
   ],
-  "this card is from another region, so no message could reach its owner": [
-    "esta tarjeta es de otra región, así que ningún mensaje llegaría a su dueño",
-    "kat sa a soti nan yon lòt rejyon, kidonk okenn mesaj pa t ap rive jwenn mèt li",
-    "这张名片来自其他地区，消息无法送达其主人",
+  "this card may be from another region, and is too old to say which; ask its owner for a new one": [
+    "esta tarjeta puede ser de otra región y es demasiado antigua para indicar cuál; pida una nueva a su dueño",
+    "kat sa a ka soti nan yon lòt rejyon, e li twò ansyen pou di kilès; mande mèt li yon lòt",
+    "这张名片可能来自其他地区，但版本太旧，无法确定是哪个地区；请向其主人索取新名片",
+  ],
+  "this card is from another region, and no treaty carries mail there, so no message could reach its owner": [
+    "esta tarjeta es de otra región y ningún convenio lleva mensajes allí, así que ningún mensaje llegaría a su dueño",
+    "kat sa a soti nan yon lòt rejyon, e pa gen akò pou pote mesaj la, kidonk okenn mesaj pa t ap rive jwenn mèt li",
+    "这张名片来自其他地区，且没有协议可把消息送往那里，消息无法送达其主人",
   ],
   "Too many emergency texts have been sent. This one travels as an ordinary text, and may be slow.": [
     "Se han enviado demasiados textos de emergencia. Este viaja como un texto normal, y puede tardar.",

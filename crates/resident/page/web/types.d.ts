@@ -268,7 +268,7 @@ is_default: boolean, };
 /**
  * A way to call for help through a gateway in reach that the app's plan doesn't vouch for.
  */
-export type Detour = { "by": "visit", network: string, name: string, } | { "by": "page", address: string, };
+export type Detour = { "by": "visit", network: string, name: string, has_treaty: boolean, } | { "by": "page", address: string, };
 
 /**
  * How to find the position in a message.
@@ -570,9 +570,17 @@ can_call: boolean,
  */
 takes_positions: boolean,
 /**
- * The node that the app is attached to.
+ * The node that the app is attached to, or its county if that is another.
  */
 gateway: string | null,
+/**
+ * The network of that other county, as in `visits`. Its alerts are among ours, and a call should be made there.
+ */
+host: string | null,
+/**
+ * The other counties that mail can reach.
+ */
+counties: Array<string>,
 /**
  * Where that is, if the plan says.
  */
@@ -636,6 +644,10 @@ export type Visit = {
  * The network's founding key, in hex.
  */
 network: string, name: string,
+/**
+ * Its gateways also take the resident's own identity.
+ */
+has_treaty: boolean,
 /**
  * The device could not store it, so it ends with the app.
  */

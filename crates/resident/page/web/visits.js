@@ -9,7 +9,7 @@ import { openChat, openKey, topDialog } from "./route.js";
 import { handOver } from "./unstored.js";
 
 /** @import {Call} from "./call-link.js" */
-/** @import {Detour, Status} from "./types.js" */
+/** @import {Detour, Status, Visit} from "./types.js" */
 
 /** Someone on the move may be far from a position that is older. */
 const OLDEST_POSITION_MS = 600_000;
@@ -18,21 +18,38 @@ const SAME_CALL_MS = 600_000;
 const QUOTED_LETTERS = 40;
 
 const banner = el("section", { id: "visit", hidden: true, role: "status" });
-let [shown, toldNews] = ["", 0];
+let [shown, metHost, toldNews] = ["", "", 0];
 /** Until the network on screen has been in reach, or was chosen, the page opens on whichever is. */
 let isSettled = false;
 
 /** Each network that the resident has an identity in. Their own has no key. */
 function networks() {
   const own = ownStatus();
-  return [{ network: "", name: own.region ?? "", is_temporary: false, status: own }, ...own.visits];
+  return [{ network: "", name: own.region ?? "", has_treaty: false, is_temporary: false, status: own }, ...own.visits];
 }
 
-/** @returns {Detour | undefined} Nothing while the network on screen is in reach */
+/**
+ * A host carries the resident's mail, but their own desks are far away.
+ * @param {Visit} network
+ */
+function isInReach({ status }) {
+  return Boolean(status.gateway && !status.host);
+}
+
+/**
+ * @param {Visit} network
+ * @returns {Detour}
+ */
+function wayTo({ network, name, has_treaty }) {
+  return { by: "visit", network, name, has_treaty };
+}
+
+/** @returns {Detour | undefined} Nothing while the network on screen has its own desks in reach */
 export function otherWay() {
-  if (status().gateway) return;
-  const [attached, { detour }] = [networks().find((it) => it.status.gateway), ownStatus()];
-  if (attached) return { by: "visit", network: attached.network, name: attached.name };
+  const host = viewed ? null : ownStatus().host;
+  if (status().gateway && !host) return;
+  const [attached, { detour }] = [networks().find((it) => (host ? it.network === host : isInReach(it))), ownStatus()];
+  if (attached) return wayTo(attached);
   return detour && (detour.by === "page" || detour.network !== viewed) ? detour : undefined;
 }
 
@@ -46,12 +63,13 @@ export function describe(way) {
       ),
     };
   }
-  const { network, name } = way;
+  const { network, name, has_treaty } = way;
+  const other = has_treaty
+    ? t("You are in “{name}”, which carries your messages by treaty. Its desks are the nearest.", { name })
+    : t("Another network is in reach, which calls itself “{name}”. Your own does not vouch for it.", { name });
   return {
     action: t("Call the desk of “{name}”", { name }),
-    reason: network
-      ? t("Another network is in reach, which calls itself “{name}”. Your own does not vouch for it.", { name })
-      : t("Your own network is in reach."),
+    reason: network ? other : t("Your own network is in reach."),
   };
 }
 
@@ -101,9 +119,10 @@ export async function latestCall(network) {
  */
 async function waitingCalls(way) {
   const to = networks().find((it) => way.by === "visit" && it.network === way.network);
-  const unreached = networks().filter((it) => it.network !== to?.network && !it.status.gateway);
+  const unreached = networks().filter((it) => it.network !== to?.network && !isInReach(it));
   const all = (await Promise.all(unreached.map((it) => latestCall(it.network)))).flat();
-  const stranded = all.filter(({ state }) => state === "waiting");
+  // A host saves a call for the resident's own desks, which may be gone.
+  const stranded = all.filter(({ state }) => state === "waiting" || (state === "saved" && ownStatus().host));
   const contact = to && stranded.length > 0 && (await dispatchIn(to.network))?.key;
   const sent = contact ? await ask("messages", { contact, before: null }, to.network) : [];
   // A call that has been copied may wait in two networks.
@@ -125,11 +144,15 @@ function newsIn({ attention, alerts }) {
 
 export const refreshVisits = coalesced(async () => {
   const [way, others] = [otherWay(), networks().filter((it) => it.network !== viewed)];
-  const attached = others.find((it) => it.status.gateway);
+  const { detour } = ownStatus();
+  // A phone's engine can store a visit only when it is asked to.
+  const host = detour?.by === "visit" && detour.has_treaty ? detour.network : "";
+  if (host && host !== metHost) ask("visit", { network: host }).catch(() => {});
+  metHost = host;
+  const attached = others.find((it) => it.status.gateway && !it.has_treaty);
   isSettled ||= Boolean(status().gateway || status().me?.is_desk);
   const here = networks().find((it) => it.network === viewed);
-  /** @type {Detour | undefined} */
-  const callWay = here?.status.gateway ? { by: "visit", network: viewed, name: here.name } : way;
+  const callWay = here && isInReach(here) ? wayTo(here) : way;
   const calls = callWay ? await waitingCalls(callWay) : [];
   if (attached && !isSettled && !calls.length && !openKey() && !topDialog()) return enter(attached.network);
 

@@ -103,6 +103,10 @@ impl Lodging for Visits {
     fn is_walk_up(&self) -> bool {
         self.is_walk_up
     }
+
+    fn must_be_asked(&self) -> bool {
+        true
+    }
 }
 
 /// False if these are not the model's bytes.

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Lane;
+use harbor_bundle::{Call, Lane};
 use harbor_carrier::Due;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
@@ -53,7 +53,7 @@ impl Apps {
         if let [Claimant { at, .. }] = claimants[..]
             && stage == Stage::Open
             && at != cx.me
-            && cx.routes.takes(cx.now, at, entry.needs_disk())
+            && can_follow(cx, key, entry, at)
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
         }
@@ -122,7 +122,7 @@ impl Apps {
                 self.offer(app, key, entry.lane);
             } else if at == cx.me
                 || cx.custody.offers().has_served(key, id)
-                || !cx.routes.takes(cx.now, at, entry.needs_disk())
+                || !can_follow(cx, key, entry, at)
             {
                 continue;
             } else if claimants.len() == 1 {
@@ -189,6 +189,14 @@ fn renew_term<D: Disk>(cx: &mut Context<D>, whereabouts: &mut Whereabouts, key: 
     }
     cx.custody.set_place(key, place);
     Entry { place, ..*entry }
+}
+
+/// A dispatcher who is abroad is off shift, as no gateway there could move a call on from her.
+fn can_follow<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, at: NodeId) -> bool {
+    let may_be_barred = at.is_abroad() && !entry.to.home.is_abroad() && entry.marks.is_emergency();
+    cx.routes.takes(cx.now, at, entry.needs_disk())
+        && !(may_be_barred
+            && cx.custody.bundle(cx.now, key).is_some_and(|it| Call::of(&it.envelope).is_some()))
 }
 
 /// A batch of notes that waits for its home is no resident's mail.

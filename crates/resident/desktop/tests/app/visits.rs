@@ -31,7 +31,7 @@ fn evacuee(town: &Town) -> Result<(App, String)> {
 }
 
 fn visit(app: &mut App) -> Result<String> {
-    app.0.visit(Instant::now() + Duration::from_secs(60))
+    app.0.visit(Instant::now() + Duration::from_secs(60)).map(|(name, _)| name)
 }
 
 fn call(app: &mut App, words: &str) -> Result<Message> {

@@ -21,8 +21,13 @@ pub struct Status {
     pub can_call: bool,
     /// The plan says where on Earth its grid is, so a call can carry a position.
     pub takes_positions: bool,
-    /// The node that the app is attached to.
+    /// The node that the app is attached to, or its county if that is another.
     pub gateway: Option<String>,
+    /// The network of that other county, as in `visits`. Its alerts are among ours, and a call should be made there.
+    pub host: Option<String>,
+    /// The other counties that mail can reach.
+    #[serde(default)]
+    pub counties: Vec<String>,
     /// Where that is, if the plan says.
     pub gateway_position: Option<Degrees>,
     /// While there is none: why the last thing that answered was of no use, such as another region's gateway.

@@ -35,8 +35,14 @@ pub enum GuestCommand {
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(tag = "by", rename_all = "snake_case")]
 pub enum Detour {
-    /// It is of another network, which [`GuestCommand::Visit`] takes. The name is that network's own claim.
-    Visit { network: String, name: String },
+    /// It is of another network, which [`GuestCommand::Visit`] takes. The name is that network's own claim,
+    /// unless the app's plan has a treaty with it.
+    Visit {
+        network: String,
+        name: String,
+        #[serde(default)]
+        has_treaty: bool,
+    },
     /// It speaks another version, and serves a page of that version at this `HOST:PORT`.
     Page { address: String },
 }
@@ -48,6 +54,9 @@ pub struct Visit {
     /// The network's founding key, in hex.
     pub network: String,
     pub name: String,
+    /// Its gateways also take the resident's own identity.
+    #[serde(default)]
+    pub has_treaty: bool,
     /// The device could not store it, so it ends with the app.
     pub is_temporary: bool,
     pub status: Status,

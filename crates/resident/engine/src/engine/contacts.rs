@@ -115,7 +115,8 @@ impl Engine {
         name: &str,
         replace: bool,
     ) -> Result<Conversation, Problem> {
-        let (claimed, PrintedCard { card, is_walk_up, .. }) = self.their_card(text)?;
+        let (claimed, printed) = self.their_card(text)?;
+        let (card, is_walk_up) = (self.checked_card(printed)?, printed.is_walk_up);
         let mut name = checked_name(if name.trim().is_empty() { &claimed } else { name })?.to_owned();
         let holder =
             self.store.contacts_named(&name)?.into_iter().next().filter(|it| it.card.key != card.key);

@@ -19,6 +19,15 @@ impl Engine {
         Some((&self.region.as_ref()?.plan, client.card().home, &self.book))
     }
 
+    pub(crate) fn plan(&self) -> Option<&Arc<Plan>> {
+        Some(&self.region.as_ref()?.plan)
+    }
+
+    /// Such a gateway has no plan and no alerts for this app.
+    pub(super) fn is_at_host(&self) -> bool {
+        self.network.gateway().is_some_and(NodeId::is_abroad)
+    }
+
     pub(crate) fn connectivity(&self) -> Connectivity {
         self.viewer().map_or(Connectivity::Unknown, |(me, region)| self.network.connectivity(region, me.home))
     }

@@ -359,6 +359,9 @@ impl Engine {
             status.gateway = self.network.gateway().map(|node| region.node_name(node));
             status.gateway_position =
                 self.network.gateway().and_then(|node| places::of_node(&region.plan.region, node)?.1.degrees);
+            let host = self.network.gateway().and_then(|node| region.county_of(node));
+            status.host = host.map(|county| hex::encode(county.founder));
+            status.counties = region.plan.region.counties().iter().map(|it| it.name.clone()).collect();
             (status.network, status.reach) =
                 self.network.describe(self.now, region, |key| self.store.waits(key).unwrap_or_default());
             if self.client.as_ref().is_some_and(Client::is_displaced) {

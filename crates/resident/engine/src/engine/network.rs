@@ -143,6 +143,10 @@ impl Network {
         let (Some(here), Some(reaches_home)) = (self.gateway, self.reaches(region, &home)) else {
             return Connectivity::Unknown;
         };
+        // At a host it is the guest that looks for a better gateway.
+        if here.is_abroad() {
+            return Connectivity::Connected { reaches_home: true };
+        }
         let is_reached = |home| self.reaches(region, home) == Some(true);
         if self.outlooks.keys().all(is_reached) || region.landmarks(here).iter().all(is_reached) {
             return Connectivity::Connected { reaches_home };
@@ -181,9 +185,9 @@ impl Network {
             return (offline, BTreeMap::new());
         };
         let has_windows = region.has_windows();
-        // A gateway always reaches itself, which says nothing unless it is the only one.
+        // A gateway always reaches itself, which says nothing unless it is the only one, or stands for a host.
         let mut homes = self.homes_of_interest(region);
-        if homes.len() > 1 {
+        if homes.len() > 1 && !here.is_abroad() {
             homes.remove(&here);
         }
         let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
@@ -193,6 +197,9 @@ impl Network {
 
         let line = |&Watched { card, answered_at }: &Watched| match self.outlooks.get(&card.home) {
             _ if self.is_failing => whole.clone(),
+            _ if card.home.is_abroad() && region.county_of(card.home).is_none() => {
+                plain(Pace::NoPath, "No treaty reaches their county now: messages to it wait")
+            }
             Some(Outlook::NoPath)
                 if answered_at.is_some_and(|at| now - at < PROOF_LIFE)
                     && waits(Some(card.key)).text_s < GRACE_S =>

@@ -9,7 +9,9 @@ use crate::api::{Cause, Problem, Room};
 impl Engine {
     /// The node answers with a step towards its newest plan, or else with that plan's serial.
     pub(super) fn ask_for_plan(&mut self) {
-        if let Some(region) = self.region.as_ref().filter(|_| self.network.gateway().is_some()) {
+        if let Some(region) = self.region.as_ref().filter(|_| self.is_at_host()) {
+            self.hear_of_plan(region.plan.serial);
+        } else if let Some(region) = self.region.as_ref().filter(|_| self.network.gateway().is_some()) {
             self.orders
                 .push_back(Order::Send(ToNode::Bulletin(BulletinRequest::PlanAfter(region.plan.serial))));
         }
@@ -19,7 +21,10 @@ impl Engine {
         let signed = self.signed_plan()?.filter(|signed| signed.len() <= LARGEST_SPREAD_PLAN_BYTES);
         let signed = signed
             .ok_or_else(|| Problem::new(Cause::Invalid, "this plan is too large to spread by itself"))?;
-        self.network.gateway().ok_or_else(|| Problem::new(Cause::Invalid, "no gateway is in reach"))?;
+        self.network
+            .gateway()
+            .filter(|_| !self.is_at_host())
+            .ok_or_else(|| Problem::new(Cause::Invalid, "no gateway is in reach"))?;
         (self.publishing, self.status.is_published) = (Some(BulletinId::of(&signed)), None);
         self.orders.push_back(Order::Send(ToNode::Bulletin(BulletinRequest::Publish(signed.into()))));
         Ok(())

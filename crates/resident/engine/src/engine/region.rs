@@ -5,7 +5,7 @@ use std::sync::Arc;
 use harbor_bundle::ResidentKey;
 use harbor_client::{Card, CardError, PrintedCard};
 use harbor_region::input::Names;
-use harbor_region::{NodeId, NodeKind, OperatorId, Plan, PlanError};
+use harbor_region::{County, NodeId, NodeKind, OperatorId, Plan, PlanError};
 
 use crate::api::{Desk, Problem};
 use crate::words::looks_like;
@@ -59,8 +59,14 @@ impl Region {
         printed.check(&self.operator, &self.plan.region)
     }
 
+    /// The link has checked a host's gateway against that county's plan.
     pub fn vouches_for(&self, node: NodeId) -> bool {
-        self.plan.key(node).is_some()
+        self.plan.key(node).is_some() || self.county_of(node).is_some()
+    }
+
+    /// `None` for a node of this county's.
+    pub fn county_of(&self, node: NodeId) -> Option<&County> {
+        self.plan.region.county(node.county()?)
     }
 
     pub fn allows_walk_up_chat(&self) -> bool {
@@ -73,11 +79,11 @@ impl Region {
 
     /// A stranger may come from a node that is newer than our plan.
     pub fn node_name(&self, node: NodeId) -> String {
-        self.plan
-            .region
-            .nodes
-            .get(node.index())
-            .map_or_else(|| format!("node {}", node.0), |it| it.name.clone())
+        let own = self.plan.region.nodes.get(node.index()).map(|it| &it.name);
+        own.or(self.county_of(node).map(|it| &it.name)).cloned().unwrap_or_else(|| match node.county() {
+            Some(code) => format!("county {code}"),
+            None => format!("node {}", node.0),
+        })
     }
 
     pub fn homes(&self) -> impl Iterator<Item = NodeId> {
@@ -92,7 +98,7 @@ impl Region {
     /// The nodes that an alert's area may hold. Residents keep a revoked one as their home.
     pub fn warnable(&self) -> impl Iterator<Item = NodeId> {
         let region = &self.plan.region;
-        region.node_ids().filter(|&node| region.node(node).kind != NodeKind::Relay)
+        region.node_ids().filter(|&node| region.node(node).kind != NodeKind::Relay && !region.is_guest(node))
     }
 
     pub fn warnable_named(&self, name: &str) -> Result<NodeId, Problem> {
@@ -130,7 +136,7 @@ impl Region {
     }
 
     fn distance_m(&self, a: NodeId, b: NodeId) -> u64 {
-        (self.plan.region.distance_km(a, b) * 1000.0) as u64
+        if a.is_abroad() { 0 } else { (self.plan.region.distance_km(a, b) * 1000.0) as u64 }
     }
 
     /// Each desk's name and card.
@@ -152,6 +158,7 @@ impl Region {
 
     pub fn desks_for(&self, resident: Card, here: NodeId) -> Vec<Desk> {
         let mut desks: Vec<_> = self.desks().filter(|(_, card)| card.key != resident.key).collect();
+        let here = if here.is_abroad() { resident.home } else { here };
         desks.sort_by_key(|(_, card)| self.distance_m(here, card.home));
         let describe = |(rank, (name, card)): (usize, (&str, Card))| Desk {
             key: hex::encode(card.key.0),

@@ -1,7 +1,7 @@
 //! All that a driver runs: the resident's own app, and a guest for each other network that they visit.
 //!
-//! A guest is a whole second app, with its own store, keys and sockets. So a host network has no way to the
-//! resident's own identity, and their own app goes on looking for its gateways meanwhile.
+//! A guest is a whole second app, with its own store, keys and sockets. So another network has no way to the
+//! resident's own identity, unless it is a [host](super::host), and their own app goes on looking for its gateways meanwhile.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use super::guest::{Guest, Lodging, Offer};
 use super::{Action, App, Socket, SocketEvent};
-use crate::api::{Cause, Command, GuestCommand, Input, Problem, Status};
+use crate::api::{Cause, Command, Detour, GuestCommand, Input, Problem, Status};
 use crate::{Engine, Now};
 
 /// The memo that names the network which the resident is visiting. Its number is the format's version.
@@ -28,6 +28,8 @@ pub struct Device {
     to_close: Vec<Socket>,
     /// As in the memo. That guest starts with the app, so that its call goes on and its answers can be read.
     visiting: String,
+    /// The host that was last visited unasked, and where it answered.
+    met_host: Option<(String, String)>,
 }
 
 impl Device {
@@ -37,8 +39,17 @@ impl Device {
         let memos = home.handle_command(now, Command::Memos).unwrap_or_default();
         let visiting = memos[VISIT_KEY].as_str().unwrap_or_default().to_owned();
         let (guests, sockets, last_socket, to_close) = Default::default();
-        let mut device =
-            Self { home, guests, lodging, dials_at_once, sockets, last_socket, to_close, visiting };
+        let mut device = Self {
+            home,
+            guests,
+            lodging,
+            dials_at_once,
+            sockets,
+            last_socket,
+            to_close,
+            visiting,
+            met_host: None,
+        };
         let kept = Guest::reopen(&mut *device.lodging, &device.visiting, dials_at_once, now);
         device.guests.extend(kept.map(|guest| (device.visiting.clone(), guest)));
         device
@@ -46,6 +57,9 @@ impl Device {
 
     pub fn handle_input(&mut self, now: Now, input: Input) -> Result<Value, Problem> {
         match input {
+            Input::Own(Command::MarkAlertRead { id }) if let Some(network) = self.host_with_alert(&id) => {
+                self.command_guest(now, &network, Command::MarkAlertRead { id })
+            }
             Input::Own(command) => {
                 // Nobody knows whose gateway is there until it has answered.
                 if matches!(command, Command::AddGateway { .. }) {
@@ -74,8 +88,10 @@ impl Device {
             let own = |socket| self.sockets.get(&socket).filter(|it| it.0.as_ref() == network).map(|it| it.1);
             app.handle_socket_events(now, batch.iter().filter_map(|event| event.renumbered(own)));
         }
+        self.follow_host(now);
+        let is_home = self.home.status().gateway.is_some() && self.home.status().host.is_none();
         let is_over = |guest: &Guest| guest.app.status().gateway.is_none() && !guest.is_calling();
-        if self.home.status().gateway.is_some() && self.guests.get(&self.visiting).is_none_or(is_over) {
+        if is_home && self.guests.get(&self.visiting).is_none_or(is_over) {
             self.remember(now, String::new());
         }
     }
@@ -112,13 +128,46 @@ impl Device {
 
     pub fn status(&self) -> Status {
         let own = self.home.status();
-        let visits = self.guests.iter().map(|(network, guest)| guest.describe(network, own)).collect();
-        Status { detour: self.home.detour(), visits, ..own.clone() }
+        let visits =
+            Vec::from_iter(self.guests.iter().map(|(network, guest)| guest.describe(network, &self.home)));
+        let mut alerts = Vec::new();
+        if let Some(host) = visits.iter().find(|it| own.host.as_ref() == Some(&it.network)) {
+            alerts.clone_from(&host.status.alerts);
+            // A host may give its alerter the name of one of ours.
+            alerts
+                .iter_mut()
+                .flat_map(|it| &mut it.from)
+                .for_each(|from| *from = format!("{}: {from}", host.name));
+        }
+        alerts.extend_from_slice(&own.alerts);
+        Status { detour: self.home.detour(), visits, alerts, ..own.clone() }
     }
 
     /// Every packet has been given to the driver.
     pub fn is_drained(&self) -> bool {
         self.home.is_drained() && self.guests.values().all(|guest| guest.app.is_drained())
+    }
+
+    fn follow_host(&mut self, now: Now) {
+        let met = match self.home.detour().zip(self.home.lines.strangers.best()) {
+            Some((Detour::Visit { network, has_treaty: true, .. }, (address, _))) => {
+                Some((network, address.to_owned()))
+            }
+            _ => None,
+        };
+        if std::mem::replace(&mut self.met_host, met.clone()) != met
+            && let Some((network, _)) = met.filter(|_| !self.lodging.must_be_asked())
+        {
+            // The status still offers it.
+            let _ = self.visit(now, network);
+        }
+        let host = self.guests.values().find_map(|guest| self.home.host_behind(&guest.app));
+        self.home.set_host(now, host);
+    }
+
+    fn host_with_alert(&self, id: &str) -> Option<String> {
+        let network = self.home.status().host.clone()?;
+        self.guests.get(&network)?.app.status().alerts.iter().any(|it| it.id == id).then_some(network)
     }
 
     fn visit(&mut self, now: Now, network: String) -> Result<(), Problem> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbor_region::NodeId;
+use harbor_region::{NodeId, Plan};
 
 use super::App;
 use super::strangers::{Foreign, Met};
@@ -20,6 +20,11 @@ pub trait Lodging {
 
     /// The driver's own code came from a gateway.
     fn is_walk_up(&self) -> bool {
+        false
+    }
+
+    /// A new store can be opened only in answer to [`crate::api::GuestCommand::Visit`], so the page sends that for a host.
+    fn must_be_asked(&self) -> bool {
         false
     }
 }
@@ -113,22 +118,27 @@ impl Guest {
         self.app.engine.emergency_waited().is_some()
     }
 
-    pub fn describe(&self, network: &str, own: &Status) -> Visit {
+    pub fn describe(&self, network: &str, home: &App) -> Visit {
         let status = self.app.status().clone();
-        let name = shown_name(status.region.as_deref().unwrap_or_default(), network, own);
-        Visit { network: network.into(), name, is_temporary: self.is_temporary, status }
+        let (name, has_treaty) =
+            self.app.engine.plan().map(|plan| home.introduce(plan, network)).unwrap_or_default();
+        Visit { network: network.into(), name, has_treaty, is_temporary: self.is_temporary, status }
     }
 }
 
 impl App {
+    /// A network's name, and whether it is a host. A host has the name that our own plan gives it.
+    fn introduce(&self, plan: &Plan, network: &str) -> (String, bool) {
+        let row = self.treaty_with(plan);
+        (shown_name(row.map_or(&plan.region.name, |row| &row.name), network, self.status()), row.is_some())
+    }
+
     pub(super) fn detour(&self) -> Option<Detour> {
         Some(match self.lines.strangers.best()? {
             (_, Met::Foreign(foreign, _)) => {
                 let network = hex::encode(foreign.founder.0);
-                Detour::Visit {
-                    name: shown_name(&foreign.plan.region.name, &network, self.status()),
-                    network,
-                }
+                let (name, has_treaty) = self.introduce(&foreign.plan, &network);
+                Detour::Visit { network, name, has_treaty }
             }
             (address, Met::OtherVersion) => Detour::Page { address: address.into() },
         })

@@ -7,9 +7,10 @@ use std::time::Duration;
 use harbor_applink::{AppEnd, Event, Gateway, LinkError};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_region::{NodeId, Plan};
+use harbor_region::{CountyCode, NodeId, Plan};
 
 use super::dialler::{Dialler, Step};
+use super::host::Host;
 use super::strangers::{Met, Strangers};
 use super::{Action, Socket};
 use crate::{Order, Traffic};
@@ -29,6 +30,8 @@ struct Line {
 struct InUse {
     socket: Socket,
     node: NodeId,
+    /// At a host: our county, and that one.
+    counties: Option<(CountyCode, CountyCode)>,
     /// While the node owes an answer to our `Hello`.
     attach_by: Option<Instant>,
 }
@@ -37,6 +40,7 @@ pub struct Lines {
     pub dialler: Dialler,
     pub actions: VecDeque<Action>,
     pub strangers: Strangers,
+    pub(super) host: Option<Host>,
     addresses: BTreeMap<Socket, String>,
     open: BTreeMap<Socket, Line>,
     in_use: Option<InUse>,
@@ -51,6 +55,7 @@ impl Lines {
             dialler: Dialler::new(dials_at_once),
             actions,
             strangers,
+            host: None,
             addresses,
             open,
             in_use,
@@ -59,11 +64,27 @@ impl Lines {
         }
     }
 
+    pub(super) fn set_host(&mut self, now: Instant, host: Option<Host>) {
+        if let Some(new) = &host {
+            let abroad = self.in_use.as_ref().filter(|it| it.node.is_abroad());
+            let is_void = |it: &&InUse| {
+                new.plan.key(NodeId::numbered(it.node.number())).is_none()
+                    || self.dialler.address() != Some(&new.address)
+            };
+            if let Some(&InUse { socket, .. }) = abroad.filter(is_void) {
+                self.end(now, socket, false);
+            }
+            self.dialler.start_afresh(now);
+        }
+        self.host = host;
+    }
+
     pub fn handle_opened(&mut self, now: Instant, socket: Socket, plan: &Arc<Plan>) {
         if self.dialler.is_trying(socket) {
             self.dialler.handle_progress(now, socket);
             let mut link = AppEnd::dial(now, crate::random(), plan.clone());
             link.ask_strangers_for_plans();
+            self.host.iter().for_each(|host| link.trust_host(host.plan.clone()));
             self.open.insert(socket, Line { link, plan: plan.clone(), gateway: None });
         }
     }
@@ -124,6 +145,11 @@ impl Lines {
                 if packet == ToNode::Hello {
                     in_use.attach_by = Some(now + ATTACH_TIMEOUT);
                 }
+                let packet = match in_use.counties {
+                    Some(_) if packet.stays_at_home() => return,
+                    Some((ours, theirs)) => packet.across(ours, theirs),
+                    None => packet,
+                };
                 self.open.entry(socket).and_modify(|line| line.link.send(&packet.into()));
             }
             Order::Close => self.end(now, socket, false),
@@ -172,7 +198,8 @@ impl Lines {
     fn choose(&mut self, socket: Socket) {
         let gateway =
             self.open.get(&socket).and_then(|line| line.gateway).expect("only a proved line is chosen");
-        let new = InUse { socket, node: gateway.node, attach_by: None };
+        let counties = self.open[&socket].plan.code().zip(gateway.node.county());
+        let new = InUse { socket, node: gateway.node, counties, attach_by: None };
         if let Some(old) = self.in_use.replace(new) {
             self.close(old.socket);
             self.traffic.push(Traffic::Closed);
@@ -199,6 +226,11 @@ impl Lines {
 
     fn take_packet(&mut self, now: Instant, socket: Socket, packet: ToApp) {
         let Some(in_use) = self.in_use.as_mut().filter(|in_use| in_use.socket == socket) else { return };
+        let packet = match in_use.counties {
+            Some(_) if packet.stays_at_home() => return,
+            Some((ours, theirs)) => packet.across(theirs, ours),
+            None => packet,
+        };
         match packet {
             ToApp::Detached => return self.end(now, socket, true),
             ToApp::Attached => {

@@ -8,12 +8,14 @@
 //! | `lines` | The Noise link on each socket |
 //! | `strangers` | What answers that the plan doesn't vouch for |
 //! | `guest` | A second identity, in a network that the resident visits |
+//! | `host` | Such a network, if a treaty lets the resident's own identity attach there |
 //! | `device` | The resident's own app and those guests, as one |
 
 mod book;
 mod device;
 mod dialler;
 mod guest;
+mod host;
 mod lines;
 mod roaming;
 mod strangers;
@@ -190,7 +192,7 @@ impl App {
             self.engine.handle_traffic(now, traffic);
         }
         if let Some((address, node)) = self.lines.take_arrival() {
-            self.near = Some(node);
+            self.near = Some(node).filter(|node| !node.is_abroad());
             self.engine.revise_book(|book, _| book.last = Some(address.clone()));
             self.resolve(|name| name == address);
             self.take_aim(now.steady);
@@ -207,7 +209,8 @@ impl App {
         if old.is_some_and(|aim| aim.home == home && aim.book == *book) {
             return;
         }
-        let candidates = book.candidates(plan, home, self.near.unwrap_or(home));
+        let mut candidates = book.candidates(plan, home, self.near.unwrap_or(home));
+        self.lines.host.iter().for_each(|host| host.add_to(&mut candidates));
         self.lines.strangers.keep_only(|address| candidates.iter().any(|each| each.address == address));
         self.lines.dialler.aim(now, home, &candidates);
         let (is_new_plan, book) = (old.is_none(), book.clone());
