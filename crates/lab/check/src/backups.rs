@@ -36,6 +36,10 @@ impl Backups {
                 entry.revived = entry.revived.min(at);
             }
         }
+        // The rest are what the app has written by itself since.
+        for entry in entries.iter_mut().filter(|entry| entry.from == who).skip(backup.memories.len()) {
+            entry.forgotten = entry.forgotten.min(at);
+        }
         let mut undone = BTreeMap::<ResidentId, usize>::new();
         for mark in marks[backup.first_new_mark..].iter().filter(|mark| mark.place.to == who) {
             *undone.entry(mark.place.from).or_default() += 1;

@@ -101,6 +101,17 @@ impl<'a> Checker<'a> {
             What::Missing(place) => self.mark(at, place, Sight::Missing),
             What::Overdue { ref id, is_so } => self.answer(at, id, Answer::Overdue(is_so)),
             What::GapOverdue(place) => self.mark(at, place, Sight::Overdue),
+            What::Replaced { ref id } => self.answer(at, id, Answer::Replaced),
+            What::Skipped(place) => self.mark(at, place, Sight::Skipped),
+            What::Posted { ref id } => self.ledger.groups.post(id, &mut self.findings),
+            What::Listed(ref listing) => self.ledger.groups.list(at, listing, &mut self.findings),
+            What::Wrote(ref message) => {
+                self.ledger.groups.copy(message, &mut self.findings);
+                if !self.ledger.add(at, (**message).clone()) {
+                    self.findings
+                        .add(Fault::Invented, || format!("a second {}", quoted(&message.id.to_string())));
+                }
+            }
             What::Called { ref id, desk, digest } => {
                 self.ledger.calls.show(at, id, desk, digest, &mut self.findings)
             }
@@ -113,10 +124,14 @@ impl<'a> Checker<'a> {
             What::Forked(place) => self.mark(at, place, Sight::Forked),
             What::Above(place, below) => self.mark(at, place, Sight::Above(below)),
             What::Restored { from, to } => self.mark(at, Place { from, to, pos: 0 }, Sight::Notice),
-            What::BackupApp(who) => self.backups.make(who, at, &self.ledger.entries, &self.marks),
+            What::BackupApp(who) => {
+                self.ledger.groups.back_up(who);
+                self.backups.make(who, at, &self.ledger.entries, &self.marks)
+            }
             What::RestoreApp(who) if self.ledger.restored.contains_key(&who) => {
                 self.ledger.calls.forget(who);
                 self.ledger.alerts.forget(who);
+                self.ledger.groups.restore(who);
                 self.backups.restore(who, at, &mut self.ledger.entries, &mut self.marks)
             }
             What::RestoreApp(_) => self.findings.add(Fault::FalseRestore, || format!("at {:?}", event.at)),
@@ -173,6 +188,7 @@ impl<'a> Checker<'a> {
         }
         if unfinished.is_none() {
             self.ledger.calls.require_readers(&mut self.findings);
+            self.ledger.groups.conclude(&mut self.findings);
         }
         let figures = Figures::of(self.scenario, &self.ledger, summary);
         let over_duty = summary.channels.values().map(|channel| channel.over_duty).sum();
@@ -196,7 +212,7 @@ impl<'a> Checker<'a> {
         let (entry_pair, mark_pair) =
             (|entry: &Entry| (entry.from, entry.to), |mark: &Mark| (mark.place.from, mark.place.to));
         // Both sorts are stable, so each conversation keeps its order in time.
-        self.ledger.entries.sort_by_cached_key(entry_pair);
+        self.ledger.entries.sort_by_cached_key(|entry| (entry_pair(entry), entry.rank));
         self.marks.sort_by_key(mark_pair);
         let (mut entries, mut marks) = (&mut self.ledger.entries[..], &self.marks[..]);
         while let Some(pair) =

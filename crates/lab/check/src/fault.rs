@@ -24,6 +24,8 @@ pub enum Fault {
     NothingAnswered,
     WithheldWithoutCause,
     CallUnshown,
+    ReplacedWithoutCause,
+    MemberLeftOut,
     ShownTwice,
     TwoPositions,
     OutOfOrder,
@@ -32,10 +34,13 @@ pub enum Fault {
     GapOverMessage,
     MissingEarly,
     MissingLate,
+    SkippedWithoutCause,
     Altered,
     Invented,
     BeforeItsSend,
     FalseRestore,
+    CopyToOutsider,
+    ListInvented,
     RefusedWithoutCause,
     RefusedYetCarried,
     AcceptedOversize,
@@ -82,6 +87,10 @@ impl Fault {
             Self::NothingAnswered => (Durable, "no send got any answer"),
             Self::WithheldWithoutCause => (Durable, "withheld, though it was not waiting in a backup"),
             Self::CallUnshown => (Durable, "a call that no desk showed"),
+            Self::ReplacedWithoutCause => {
+                (Durable, "replaced, though no later check-in could take its place")
+            }
+            Self::MemberLeftOut => (Durable, "a post with no copy for one of its group's members"),
             Self::ShownTwice => (ExactlyOnce, "shown more than once"),
             Self::TwoPositions => (ExactlyOnce, "given two positions"),
             Self::OutOfOrder => (Ordered, "placed out of send order"),
@@ -90,10 +99,17 @@ impl Fault {
             Self::GapOverMessage => (Ordered, "marked as a gap after it was shown"),
             Self::MissingEarly => (Ordered, "marked missing within its lifetime"),
             Self::MissingLate => (Ordered, "left pending for too long after its expiry"),
+            Self::SkippedWithoutCause => {
+                (Ordered, "a gap hidden, though no later check-in could take its place")
+            }
             Self::Altered => (Authentic, "shown with another body than was sent"),
             Self::Invented => (Authentic, "a message or gap that nobody sent"),
             Self::BeforeItsSend => (Authentic, "seen before it was sent"),
             Self::FalseRestore => (Authentic, "a sign of a restore where there was none"),
+            Self::CopyToOutsider => {
+                (Authentic, "a post sent twice to a member, or to someone whom its sender did not list")
+            }
+            Self::ListInvented => (Authentic, "a change to a group that nobody made"),
             Self::RefusedWithoutCause => (NeverLostToOverload, "refused for a reason that does not apply"),
             Self::RefusedYetCarried => (NeverLostToOverload, "refused or withheld, and yet carried"),
             Self::AcceptedOversize => (NeverLostToOverload, "taken though over its class's size limit"),

@@ -92,10 +92,20 @@ impl Figures {
             ("refused", count(&Entry::is_refused)),
             ("emergency_refused", count(&|entry| entry.is_refused() && entry.class == Class::Emergency)),
             ("local_refused", count(&|entry| entry.is_refused() && is_local(entry))),
-            ("unshown", count(&|entry| entry.shown == NEVER && !entry.is_refused())),
-            ("accepted_unshown", count(&|entry| entry.shown == NEVER && entry.accepted != NEVER)),
+            (
+                "unshown",
+                count(&|entry| entry.shown == NEVER && !entry.is_refused() && !entry.is_superseded()),
+            ),
+            (
+                "accepted_unshown",
+                count(&|entry| entry.shown == NEVER && entry.accepted != NEVER && !entry.is_superseded()),
+            ),
             ("unsettled", count(&|entry| !entry.is_settled())),
         ];
+        let replaced = count(&|entry| entry.replaced != NEVER);
+        totals.extend((replaced > 0.0).then_some(("replaced", replaced)));
+        let apart = ledger.groups.lists_apart(|who| ledger.presence.ends_attached(who));
+        totals.extend(apart.map(|count| ("lists_apart", count)));
         totals.extend(costs(summary));
         totals.extend(ledger.calls.mean_readers().map(|mean| ("desks_each_call", mean)));
         let alert_waits = ledger.alerts.waits_of_all(scenario);
@@ -150,7 +160,7 @@ impl Figures {
             trips: ledger
                 .entries
                 .iter()
-                .filter(|entry| !entry.is_refused() && !is_abuse(entry))
+                .filter(|entry| !entry.is_refused() && !entry.is_superseded() && !is_abuse(entry))
                 .map(trip)
                 .collect(),
             unshown: unshown(ledger),
@@ -175,7 +185,9 @@ impl Figures {
 
 fn unshown(ledger: &Ledger) -> Vec<Unshown> {
     let count = |class| {
-        let is_owed = |entry: &&Entry| !(entry.is_oversize || class == Class::Bulk && entry.is_refused());
+        let is_owed = |entry: &&Entry| {
+            !(entry.is_oversize || entry.is_superseded() || class == Class::Bulk && entry.is_refused())
+        };
         let owed = ledger.entries.iter().filter(|entry| entry.class == class).filter(is_owed);
         let count = owed.clone().filter(|entry| entry.shown == NEVER).count() as u64;
         (count > 0).then(|| Unshown { class, count, of: owed.count() as u64 })
@@ -228,7 +240,7 @@ fn waits(
         if in_burst {
             note("accept", entry.accepted.min(entry.refused));
         }
-        if entry.is_refused() {
+        if entry.is_refused() || entry.is_superseded() {
             continue;
         }
         note("all", entry.shown);
@@ -271,7 +283,11 @@ fn curves(
     let notices = notices.into_iter().filter(|(_, waits)| !waits.is_empty());
     let mut cohorts =
         BTreeMap::from_iter(notices.map(|(sort, waits)| (Cohort { sort, is_local: None }, waits)));
-    for entry in ledger.entries.iter().filter(|entry| !entry.is_refused() && !is_abuse(entry)) {
+    for entry in ledger
+        .entries
+        .iter()
+        .filter(|entry| !entry.is_refused() && !entry.is_superseded() && !is_abuse(entry))
+    {
         let cohort = Cohort { sort: Sort::Message(entry.class), is_local: Some(is_local(entry)) };
         cohorts.entry(cohort).or_default().push(wait(entry, entry.shown));
     }

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::input::quoted;
-use harbor_scenario::{Action, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario, Step};
+use harbor_scenario::{
+    Action, AppMessage, Body, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario, Step,
+};
 use rustc_hash::FxHashMap;
 
+use crate::groups::Groups;
 use crate::notices::Notices;
 use crate::presence::Presence;
 
@@ -51,6 +54,11 @@ pub(crate) struct Entry {
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
     pub withheld: Micros,
+    /// When a later check-in was sent that may take its place, and when its sender was told that one had.
+    pub replaceable: Micros,
+    pub replaced: Micros,
+    /// Its place in the order of sending. The timeline's are odd, and an app's own stand between them.
+    pub rank: u32,
     /// When a restore first brought it back as a draft, after it had been refused.
     pub revived: Micros,
     /// An app that was not told of that restore has since given it a position.
@@ -75,13 +83,21 @@ pub(crate) struct Memory {
 }
 
 impl Entry {
-    fn new(sent: Micros, message: Message) -> Self {
+    fn of_timeline(sent: Micros, index: usize, message: Message) -> Self {
+        let is_oversize = message.body_len() > message.class.largest_body_bytes();
+        let digest = Digest::of(&message.body_bytes());
+        let Message { id, from, to, class, lifetime, .. } = message;
+        let plain = AppMessage { id, from, to, digest, lifetime, after: None, post: None };
+        Self { class, is_oversize, ..Self::new(sent, 2 * index as u32 + 1, plain) }
+    }
+
+    fn new(sent: Micros, rank: u32, message: AppMessage) -> Self {
         Self {
             from: message.from,
             to: message.to,
-            class: message.class,
-            is_oversize: message.body_len() > message.class.largest_body_bytes(),
-            digest: Digest::of(&message.body_bytes()),
+            class: Class::Normal,
+            is_oversize: false,
+            digest: message.digest,
             pos: None,
             sent,
             expiry: sent + micros(message.lifetime),
@@ -93,6 +109,9 @@ impl Entry {
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,
+            replaceable: NEVER,
+            replaced: NEVER,
+            rank,
             revived: NEVER,
             is_sent_anew: false,
             may_have_gone: false,
@@ -107,7 +126,12 @@ impl Entry {
 
     /// Whether its sender has been told how it ended.
     pub fn is_settled(&self) -> bool {
-        self.refused.min(self.delivered).min(self.expired) != NEVER
+        self.refused.min(self.delivered).min(self.expired).min(self.replaced) != NEVER
+    }
+
+    /// A later check-in went in its place, so nobody waits for it.
+    pub fn is_superseded(&self) -> bool {
+        self.replaced != NEVER && self.shown == NEVER
     }
 
     pub fn is_answered(&self) -> bool {
@@ -125,11 +149,12 @@ impl Entry {
 }
 
 pub(crate) struct Ledger {
-    /// In send order.
+    /// The timeline's in send order, and then the apps' own.
     pub entries: Vec<Entry>,
     pub by_id: FxHashMap<MessageId, usize>,
     pub calls: Notices,
     pub alerts: Notices,
+    pub groups: Groups,
     pub plans: crate::plans::Plans,
     pub presence: Presence,
     /// When each app that was restored from a backup first was, and last was.
@@ -149,6 +174,7 @@ impl Ledger {
             by_id,
             calls,
             alerts,
+            groups: Groups::default(),
             plans: Default::default(),
             presence: Presence::default(),
             restored,
@@ -158,6 +184,8 @@ impl Ledger {
             end: 0,
         };
         let (mut timeline, mut backups) = (scenario.timeline()?, FxHashMap::default());
+        // By conversation, the check-ins that nothing may replace yet, and whether each calls for supplies.
+        let mut standing = FxHashMap::<_, Vec<(usize, bool)>>::default();
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             let at = micros(at);
             (ledger.last_step, ledger.end) = (ledger.end, at);
@@ -167,8 +195,18 @@ impl Ledger {
                     if ledger.by_id.insert(message.id.clone(), ledger.entries.len()).is_some() {
                         return Err(timeline.repeated(&message.id));
                     }
-                    ledger.entries.push(Entry::new(at, message));
+                    let index = ledger.entries.len();
+                    if let Body::CheckIn(new) = message.body {
+                        let earlier = standing.entry((message.from, message.to)).or_default();
+                        for (old, _) in earlier.extract_if(.., |(_, is_need)| !*is_need || new.replaces_need)
+                        {
+                            ledger.entries[old].replaceable = at;
+                        }
+                        earlier.push((index, new.needs_supplies));
+                    }
+                    ledger.entries.push(Entry::of_timeline(at, index, message));
                 }
+                Action::Group(step) => ledger.groups.plan(at, *step),
                 Action::Call(call) => ledger.calls.add(at, call),
                 Action::Alert(alert) => ledger.alerts.add(at, alert),
                 Action::Move { resident, node } => ledger.presence.note_move(at, resident, node.is_some()),
@@ -186,6 +224,15 @@ impl Ledger {
             }
         }
         Ok(ledger)
+    }
+
+    /// False if its id is taken.
+    pub fn add(&mut self, at: Micros, message: AppMessage) -> bool {
+        let before = message.after.as_ref().and_then(|id| self.by_id.get(id));
+        let rank = before.map_or(0, |&index| self.entries[index].rank + 1);
+        let is_new = self.by_id.insert(message.id.clone(), self.entries.len()).is_none();
+        self.entries.push(Entry::new(at, rank, message));
+        is_new
     }
 }
 

@@ -10,6 +10,7 @@ mod backups;
 mod checker;
 mod fault;
 mod figures;
+mod groups;
 mod ledger;
 mod notices;
 mod plans;

@@ -20,6 +20,10 @@ impl Presence {
         (!self.0.is_empty() && at != NEVER).then_some(at)
     }
 
+    pub fn ends_attached(&self, who: ResidentId) -> bool {
+        self.0.get(&who).and_then(|moves| moves.last()).is_none_or(|&(_, is_attached)| is_attached)
+    }
+
     fn next_attached(&self, who: ResidentId, from: Micros) -> Micros {
         let moves = self.0.get(&who).map_or(&[][..], Vec::as_slice);
         let (past, later) = moves.split_at(moves.partition_point(|&(at, _)| at <= from));

@@ -19,6 +19,7 @@ pub(crate) enum Sight {
     Pending,
     Overdue,
     Missing,
+    Skipped,
     Vacant,
     Forked,
     /// It stands directly above this position.
@@ -40,6 +41,7 @@ struct Slot {
     first_marked: Micros,
     shown: Micros,
     missing: Micros,
+    skipped: Micros,
     /// Unless that was taken back.
     overdue: Micros,
     /// When the earlier positions are due to be marked missing, if this one reveals them.
@@ -52,6 +54,7 @@ const BLANK: Slot = Slot {
     first_marked: NEVER,
     shown: NEVER,
     missing: NEVER,
+    skipped: NEVER,
     overdue: NEVER,
     gaps_due: NEVER,
 };
@@ -97,6 +100,7 @@ impl Conversation<'_> {
                 (_, Some(_)) => self.fault(Fault::GapOverMessage, pos),
                 (Sight::Shown(digest), None) => (slot.digest, slot.shown) = (Some(digest), mark.at),
                 (Sight::Missing, None) => slot.missing = slot.missing.min(mark.at),
+                (Sight::Skipped, None) => slot.skipped = slot.skipped.min(mark.at),
                 (Sight::Overdue, None) => slot.overdue = slot.overdue.min(mark.at),
                 (_, None) => slot.overdue = NEVER,
             }
@@ -115,7 +119,7 @@ impl Conversation<'_> {
         let mut next = 0;
         for (pos, slot) in (1..).zip(slots) {
             let fits = |send: &Entry| {
-                !send.is_answered()
+                (!send.is_answered() || send.replaced != NEVER)
                     && send.pos.is_none()
                     && slot.digest.is_none_or(|seen| seen == send.digest)
             };
@@ -156,6 +160,9 @@ impl Conversation<'_> {
             if clearly_before(slot.missing, expiry) {
                 self.fault(Fault::MissingEarly, pos);
             }
+            if clearly_before(slot.skipped, self.sends[index].replaceable) {
+                self.fault(Fault::SkippedWithoutCause, pos);
+            }
             slot.gaps_due = slot.shown.max(all_expired).saturating_add(REPORT_WITHIN);
             all_marked = all_marked.max(slot.first_marked);
             all_expired = all_expired.max(self.sends[index].missing_by());
@@ -167,7 +174,7 @@ impl Conversation<'_> {
     fn judge_gaps(&mut self, slots: &[Slot], ended: Micros) {
         let (mut revealer, mut earliest_due) = (BLANK, NEVER);
         for (index, slot) in slots.iter().enumerate().rev() {
-            let is_late = match slot.shown.min(slot.missing).min(slot.overdue) {
+            let is_late = match slot.shown.min(slot.missing).min(slot.skipped).min(slot.overdue) {
                 NEVER => earliest_due <= ended,
                 closed => clearly_before(revealer.gaps_due, closed),
             };

@@ -84,6 +84,9 @@ impl Conversation<'_> {
                 }
                 Sight::Forked => last_notice = Some(at),
                 Sight::Vacant if counts.is_empty() => self.fault(Fault::FalseRestore, place.pos),
+                Sight::Skipped if self.sends.iter().all(|send| clearly_before(at, send.replaceable)) => {
+                    self.fault(Fault::SkippedWithoutCause, place.pos)
+                }
                 Sight::Above(below) => {
                     let is_new = slots
                         .get((place.pos as usize).wrapping_sub(1))

@@ -15,6 +15,7 @@ pub(crate) enum Answer {
     Expired { pos: Option<u64> },
     Overdue(bool),
     Withheld,
+    Replaced,
 }
 
 pub(crate) struct SenderRules {
@@ -31,7 +32,11 @@ impl SenderRules {
         let pos = match answer {
             Answer::Accepted { pos } => Some(pos),
             Answer::Expired { pos } => pos,
-            Answer::Refused(_) | Answer::Delivered | Answer::Overdue(_) | Answer::Withheld => None,
+            Answer::Refused(_)
+            | Answer::Delivered
+            | Answer::Overdue(_)
+            | Answer::Withheld
+            | Answer::Replaced => None,
         };
         let memory = entry.memory;
         // Its app can't know that the life which it has forgotten sent this draft, or was refused it.
@@ -54,6 +59,10 @@ impl SenderRules {
                 Answer::Expired { .. } | Answer::Overdue(_) => {
                     (Fault::ExpiredAfterDelivery, memory.is_delivered)
                 }
+                Answer::Replaced => (
+                    Fault::ReplacedWithoutCause,
+                    clearly_before(at, entry.replaceable) || memory.is_delivered,
+                ),
                 Answer::Withheld => (Fault::WithheldWithoutCause, !memory.may_withhold),
             },
         ];
@@ -69,6 +78,7 @@ impl SenderRules {
             Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
             Answer::Overdue(is_so) => entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER },
+            Answer::Replaced => entry.replaced = entry.replaced.min(at),
             Answer::Withheld => (memory.is_given_up, entry.withheld) = (true, entry.withheld.min(at)),
         }
     }
@@ -91,8 +101,8 @@ impl SenderRules {
                 && !entry.memory.is_settled
                 && due.max(restored + REPORT_WITHIN) <= ended
         };
-        let is_late =
-            due <= ended && due < outcome.min(entry.overdue).min(entry.forgotten).min(entry.withheld);
+        let is_late = due <= ended
+            && due < outcome.min(entry.overdue).min(entry.forgotten).min(entry.withheld).min(entry.replaced);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
         let stands_until = if entry.is_sent_anew { entry.revived } else { NEVER };

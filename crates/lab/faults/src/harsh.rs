@@ -28,6 +28,10 @@ pub enum Harsh {
     Pockets,
     /// More residents, who all come to one node.
     Crowds,
+    /// Residents check in, and then again while the first may still be on its way.
+    CheckIns,
+    /// Residents write to groups, and change their lists.
+    Groups,
     /// The region is dealt out among several counties.
     Borders,
 }
@@ -44,8 +48,12 @@ impl std::str::FromStr for Harsh {
             "takers" => Ok(Self::Takers),
             "pockets" => Ok(Self::Pockets),
             "crowds" => Ok(Self::Crowds),
+            "check-ins" => Ok(Self::CheckIns),
+            "groups" => Ok(Self::Groups),
             "borders" => Ok(Self::Borders),
-            _ => Err("expected clocks, restores, callers, disks, takers, pockets, crowds or borders"),
+            _ => Err(
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds or borders",
+            ),
         }
     }
 }

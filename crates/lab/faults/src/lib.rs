@@ -22,6 +22,7 @@ mod borders;
 mod bulletins;
 mod calls;
 mod dice;
+mod families;
 mod forger;
 mod harsh;
 mod mishaps;

@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
 use crate::script::CALM;
-use crate::{Failure, Pass, Script, Settings, Target, borders, roaming, terrain, traffic};
+use crate::{Failure, Pass, Script, Settings, Target, borders, families, roaming, terrain, traffic};
 
 #[derive(Clone)]
 pub struct Trial {
@@ -120,6 +120,13 @@ impl Trial {
                 Harsh::Takers => self.dispatch.onlookers.clear(),
                 Harsh::Pockets if dice.chance(0.4) => self.pocket(dice, &others),
                 Harsh::Crowds if dice.chance(0.25) => self.crowd(dice),
+                Harsh::CheckIns if dice.chance(0.4) => {
+                    self.add(families::check_ins(dice, &self.region, residents, storm))
+                }
+                Harsh::Groups if dice.chance(0.3) => {
+                    self.add(families::groups(dice, &self.region, residents, storm))
+                }
+                Harsh::CheckIns | Harsh::Groups => {}
                 Harsh::UntoldRestores | Harsh::LostCallers | Harsh::Pockets | Harsh::Crowds => {}
             }
         }
@@ -149,6 +156,11 @@ impl Trial {
                 _ => true,
             })
         });
+    }
+
+    fn add(&mut self, steps: Vec<Step>) {
+        self.episodes
+            .extend(steps.into_iter().map(|step| Episode { steps: vec![step], ..Episode::default() }));
     }
 
     fn pocket(&mut self, dice: &mut Dice, owners: &[ResidentId]) {

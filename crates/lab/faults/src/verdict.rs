@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use harbor_check::Fault;
 use harbor_scenario::{
-    Action, Digest, DiskState, Event, FileError, Message, MessageId, ResidentId, Scenario, Step, What,
+    Action, AppMessage, Digest, DiskState, Event, FileError, Message, MessageId, ResidentId, Scenario, Step,
+    What,
 };
 use harbor_sim::{HOP, Outcome};
 
@@ -47,6 +48,8 @@ pub enum Failure {
     Unalerted { id: MessageId, resident: String },
     #[error("{0} nodes never got the last plan")]
     NodesBehind(usize),
+    #[error("in {0} cases, a member of a group lists another whose own list differs")]
+    ListsApart(usize),
     #[error("only late: all settled after {:.1} h, though within the calm {at_first}", settled.as_secs_f64() / 3600.0)]
     Late { settled: Duration, at_first: Box<Failure> },
 }
@@ -54,7 +57,8 @@ pub enum Failure {
 /// What the timeline says of the messages' prospects.
 #[derive(Default)]
 struct Prospects {
-    messages: Vec<Message>,
+    /// The timeline's, and then those that apps have made.
+    messages: Vec<AppMessage>,
     /// The messages that were sent after a backup to which their sender then went back.
     forgotten: HashSet<MessageId>,
     /// Each restore, with the times of its backup and of itself.
@@ -67,6 +71,7 @@ struct Prospects {
 enum Fate {
     Refused,
     Withheld,
+    Replaced,
     Delivered,
 }
 
@@ -77,7 +82,7 @@ pub(crate) fn judge(
     trail: &Trail,
     harbor_sim::Devices { clock_steps, untold, .. }: harbor_sim::Devices,
 ) -> Result<Pass, Failure> {
-    let prospects = Prospects::read(scenario)?;
+    let prospects = Prospects::read(scenario)?.with_those_of_apps(&outcome.history);
     let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed, trail)?;
     let (scenario, history) = &crate::calls::without_hopeless(scenario, &outcome.history, &abandoned, trail)?;
     let nodes = &scenario.region.nodes;
@@ -101,7 +106,11 @@ pub(crate) fn judge(
         Some(node) => Err(Failure::OverQuota(node.name.clone())),
         None => crate::calls::judge(scenario, history, &abandoned)
             .and(crate::bulletins::judge(scenario, &outcome.history, &report.figures, departed))
-            .and(prospects.judge(history, departed, trail)),
+            .and(prospects.judge(history, departed, trail))
+            .and_then(|pass| match report.figures.get("lists_apart") {
+                Some(count) if count > 0.0 => Err(Failure::ListsApart(count as usize)),
+                _ => Ok(pass),
+            }),
     }
 }
 
@@ -111,14 +120,23 @@ impl Prospects {
         for step in scenario.timeline()? {
             let Step { at, action } = step?;
             match action {
-                Action::Send(message) => prospects.messages.push(message),
+                Action::Send(message) => {
+                    let digest = Digest::of(&message.body_bytes());
+                    let Message { id, from, to, lifetime, .. } = message;
+                    prospects.messages.push(AppMessage {
+                        id,
+                        from,
+                        to,
+                        digest,
+                        lifetime,
+                        after: None,
+                        post: None,
+                    });
+                }
                 Action::BackupApp(resident) => _ = backups.insert(resident, (prospects.messages.len(), at)),
                 Action::RestoreApp(resident) => {
                     let (known, backed_up) = backups[&resident];
-                    let since = prospects.messages[known..].iter();
-                    prospects
-                        .forgotten
-                        .extend(since.filter(|sent| sent.from == resident).map(|sent| sent.id.clone()));
+                    prospects.forget(resident, known);
                     prospects.restores.push((resident, backed_up..at));
                 }
                 Action::Disk { state: DiskState::Full | DiskState::Failing, .. } => {
@@ -130,13 +148,32 @@ impl Prospects {
         Ok(prospects)
     }
 
+    fn with_those_of_apps(mut self, history: &[Event]) -> Self {
+        let mut backups = BTreeMap::new();
+        for event in history {
+            match &event.what {
+                What::Wrote(message) => self.messages.push((**message).clone()),
+                What::BackupApp(who) => _ = backups.insert(who, self.messages.len()),
+                What::RestoreApp(who) => self.forget(*who, backups[who]),
+                _ => {}
+            }
+        }
+        self
+    }
+
+    /// Their backup has only those among the first `known` messages.
+    fn forget(&mut self, who: ResidentId, known: usize) {
+        let since = self.messages[known..].iter().filter(|sent| sent.from == who);
+        self.forgotten.extend(since.map(|sent| sent.id.clone()));
+    }
+
     /// Whether every message's sender left for good or forgot it, so that none need get an answer.
     fn has_no_sender(&self, departed: &[ResidentId]) -> bool {
         self.messages.iter().all(|sent| departed.contains(&sent.from) || self.forgotten.contains(&sent.id))
     }
 
     /// Whether a fault has touched a message that nobody is left to send again.
-    fn may_be_lost(&self, Message { id, to, .. }: &Message, trail: &Trail) -> bool {
+    fn may_be_lost(&self, AppMessage { id, to, .. }: &AppMessage, trail: &Trail) -> bool {
         // It reached an app that had gone back to before it was sealed, and so may lack its key.
         trail.is_lost_to_faults(id, |bundle, saved| {
             let delivered = trail.delivered.get(&bundle);
@@ -151,6 +188,7 @@ impl Prospects {
         let senders: HashMap<_, _> = self.messages.iter().map(|sent| (&sent.id, sent.from)).collect();
         // What each app knows at the end. It must learn again whatever a restore takes from it.
         let (mut fates, mut backups) = <(BTreeMap<_, HashMap<_, _>>, BTreeMap<_, _>)>::default();
+        let mut replaced = HashSet::new();
         let mut settled = Duration::ZERO;
         for event in history {
             let mut tell = |id, fate| fates.entry(senders[id]).or_default().insert(id, fate);
@@ -158,23 +196,35 @@ impl Prospects {
                 What::Accepted { id, .. } => _ = accepted.insert(id),
                 What::Refused { id, .. } => _ = tell(id, Fate::Refused),
                 What::Withheld { id } => _ = tell(id, Fate::Withheld),
+                What::Replaced { id } => {
+                    tell(id, Fate::Replaced);
+                    replaced.insert(id);
+                }
                 What::Delivered { id } => {
                     tell(id, Fate::Delivered);
                     settled = if delivered.insert(id) { event.at } else { settled };
                 }
-                What::Shown { digest, .. } if shown.insert(*digest) => settled = event.at,
+                What::Shown { place, digest } if shown.insert((place.from, place.to, *digest)) => {
+                    settled = event.at
+                }
                 What::BackupApp(who) => _ = backups.insert(who, fates.get(who).cloned().unwrap_or_default()),
                 What::RestoreApp(who) => _ = fates.insert(*who, backups[who].clone()),
                 _ => {}
             }
         }
-        for message @ Message { id, from, to, lifetime, .. } in &self.messages {
+        for message @ AppMessage { id, from, to, digest, lifetime, .. } in &self.messages {
             let fate = fates.get(from).and_then(|known| known.get(id)).copied();
             if *lifetime < Message::DEFAULT_LIFETIME || fate == Some(Fate::Refused) || departed.contains(to) {
                 continue;
             }
-            let is_shown = shown.contains(&Digest::of(&message.body_bytes()));
-            if departed.contains(from) || self.forgotten.contains(id) || fate == Some(Fate::Withheld) {
+            // A life that its app has forgotten may have replaced it, and so have released it.
+            let is_unowned =
+                departed.contains(from) || self.forgotten.contains(id) || fate == Some(Fate::Withheld);
+            if fate == Some(Fate::Replaced) || is_unowned && replaced.contains(id) {
+                continue;
+            }
+            let is_shown = shown.contains(&(*from, *to, *digest));
+            if is_unowned {
                 if !is_shown && accepted.contains(id) && !self.may_be_lost(message, trail) {
                     return Err(Failure::Orphaned(id.clone()));
                 }

@@ -61,6 +61,8 @@ pub enum Story {
     StormLong,
     /// The long storm with 250 nodes, for quick trials
     StormThird,
+    /// The long storm, but in place of the burst's texts, 30,000 residents check in to four relatives each
+    CheckIns,
     /// The storm with 1,000 nodes, 100,000 residents and 5,000 messages a second
     Thousand,
     /// storm-third, while one resident sends 8 MB as texts and another flags junk under 200 keys
@@ -203,7 +205,7 @@ impl Story {
             WipedHomes | RealStorm => Some(100),
             Coast => Some(300),
             Storm | StormCrashes | StormLong | Calls | CallsUntaken | Alerts | Evacuation | Ferry | Quiet
-            | ThreeDays => Some(county::NODES),
+            | ThreeDays | CheckIns => Some(county::NODES),
             Thousand => Some(1000),
         }
     }
@@ -230,6 +232,7 @@ impl Story {
             Self::Storm => county::storm(county(), 900.0),
             Self::StormCrashes => county::storm_crashes(county()),
             Self::StormLong | Self::StormThird => county::storm_long(county()),
+            Self::CheckIns => county::check_ins(county()),
             Self::Thousand => county::storm(county(), 1200.0),
             Self::Pests => strains::pests(county()),
             Self::Siege => strains::siege(county()),

@@ -120,6 +120,10 @@ impl People {
         }
     }
 
+    pub fn contacts_of(&self, who: ResidentId) -> &[ResidentId] {
+        &self.known[who.index()]
+    }
+
     pub fn nearest_desk(&self, region: &Region, who: ResidentId) -> Option<ResidentId> {
         let km = |desk: &ResidentId| region.distance_km(self.home(who), self.home(*desk));
         self.desks.iter().copied().min_by(|a, b| km(a).total_cmp(&km(b)))

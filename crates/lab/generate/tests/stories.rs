@@ -151,3 +151,20 @@ fn a_phone_in_a_pocket_is_at_a_lit_node_whenever_it_sends_and_is_mostly_off() {
     }
     assert!((5..40).contains(&(attached / sends)), "{attached} in {sends}");
 }
+
+#[test]
+fn in_place_of_the_burst_30_000_residents_check_in_to_four_relatives_each() {
+    let mut relatives = std::collections::BTreeMap::<_, BTreeSet<_>>::new();
+    for Step { at, action } in steps(&Story::CheckIns.generate(1)) {
+        match action {
+            Action::Send(Message { from, to, body: harbor_scenario::Body::CheckIn(_), .. }) => {
+                assert!(relatives.entry(from).or_default().insert(to) && (30..=150).contains(&at.as_secs()))
+            }
+            Action::Send(other) => {
+                assert!(other.class == Class::Emergency || !(30..150).contains(&at.as_secs()))
+            }
+            _ => {}
+        }
+    }
+    assert!(relatives.len() == 30_000 && relatives.values().all(|them| them.len() == 4));
+}

@@ -10,7 +10,7 @@ use harbor_region::{FileError, word_for};
 
 use crate::lines::{JsonLines, seconds};
 use crate::people::resident_names;
-use crate::{Digest, MessageId, Resident, ResidentId};
+use crate::{AppMessage, Digest, Listing, MessageId, Resident, ResidentId};
 
 pub const HISTORY_FILE: &str = "history.jsonl";
 
@@ -53,6 +53,20 @@ pub enum What {
         is_so: bool,
     },
     GapOverdue(Place),
+
+    /// A later check-in has taken this one's place.
+    Replaced {
+        id: MessageId,
+    },
+    /// The gap is a check-in that was replaced, so the app hides it.
+    Skipped(Place),
+
+    /// An app has been given this post. Its copies follow.
+    Posted {
+        id: MessageId,
+    },
+    Wrote(Box<AppMessage>),
+    Listed(Box<Listing>),
 
     /// The digest is of the caller's own words.
     Called {
@@ -152,6 +166,11 @@ impl<W: Write> HistoryWriter<W> {
                 self.about(if *is_so { "overdue" } else { "in_time" }, id, None)?
             }
             What::GapOverdue(place) => self.at("gap_overdue", place)?,
+            What::Replaced { id } => self.about("replaced", id, None)?,
+            What::Skipped(place) => self.at("skipped", place)?,
+            What::Posted { id } => self.about("posted", id, None)?,
+            What::Wrote(message) => self.wrote(message)?,
+            What::Listed(listing) => self.listed(listing)?,
             What::Called { id, desk, digest } => self.seen_by("called", id, ("desk", *desk), digest)?,
             What::Answered { id } => self.about("answered", id, None)?,
             What::Alerted { id, resident, digest } => {
@@ -190,6 +209,21 @@ impl<W: Write> HistoryWriter<W> {
     ) -> io::Result<()> {
         self.about(word, id, None)?;
         write!(self.out, ",\"{key}\":{},\"sha256\":\"{digest}\"", self.names[who.index()])
+    }
+
+    fn wrote(&mut self, message: &AppMessage) -> io::Result<()> {
+        self.seen_by("wrote", &message.id, ("from", message.from), &message.digest)?;
+        let (to, lifetime) = (&self.names[message.to.index()], seconds(message.lifetime));
+        let [after, post] = [&message.after, &message.post].map(|id| serde_json::json!(id));
+        write!(self.out, ",\"to\":{to},\"lifetime_s\":{lifetime},\"after\":{after},\"post\":{post}")
+    }
+
+    fn listed(&mut self, Listing { resident, group, name, members, unaware }: &Listing) -> io::Result<()> {
+        self.on_app("listed", *resident)?;
+        let names =
+            |all: &[ResidentId]| Vec::from_iter(all.iter().map(|who| &*self.names[who.index()])).join(",");
+        let (name, members, unaware) = (serde_json::json!(name), names(members), names(unaware));
+        write!(self.out, ",\"group\":{group},\"name\":{name},\"members\":[{members}],\"unaware\":[{unaware}]")
     }
 
     fn at(&mut self, word: &str, place: &Place) -> io::Result<()> {
@@ -233,7 +267,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 20] = [
+const EVENTS: [(&str, Read); 25] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
@@ -242,6 +276,11 @@ const EVENTS: [(&str, Read); 20] = [
     ("overdue", |line| Ok(What::Overdue { id: line.id()?, is_so: true })),
     ("in_time", |line| Ok(What::Overdue { id: line.id()?, is_so: false })),
     ("gap_overdue", |line| line.place().map(What::GapOverdue)),
+    ("replaced", |line| Ok(What::Replaced { id: line.id()? })),
+    ("skipped", |line| line.place().map(What::Skipped)),
+    ("posted", |line| Ok(What::Posted { id: line.id()? })),
+    ("wrote", |line| line.app_message().map(Box::new).map(What::Wrote)),
+    ("listed", |line| line.listing().map(Box::new).map(What::Listed)),
     ("called", |line| {
         Ok(What::Called { id: line.id()?, desk: line.resident("desk")?, digest: line.digest()? })
     }),
@@ -293,6 +332,29 @@ impl Line<'_, '_> {
 
     fn resident(&self, key: &'static str) -> Result<ResidentId, FileError> {
         ResidentId::read(self.fields.require(key)?, self.residents)
+    }
+
+    fn app_message(&self) -> Result<AppMessage, FileError> {
+        Ok(AppMessage {
+            id: self.id()?,
+            from: self.resident("from")?,
+            to: self.resident("to")?,
+            digest: self.digest()?,
+            lifetime: self.fields.require("lifetime_s")?.seconds(0.0)?,
+            after: self.fields.optional("after", MessageId::read)?,
+            post: self.fields.optional("post", MessageId::read)?,
+        })
+    }
+
+    fn listing(&self) -> Result<Listing, FileError> {
+        let residents = |key| self.fields.each(key, |name| ResidentId::read(name, self.residents));
+        Ok(Listing {
+            resident: self.resident("resident")?,
+            group: self.fields.require("group")?.whole(0..=crate::group::HIGHEST_GROUP)?,
+            name: self.fields.require("name")?.text()?.to_owned(),
+            members: residents("members")?,
+            unaware: residents("unaware")?,
+        })
     }
 
     fn place(&self) -> Result<Place, FileError> {

@@ -5,6 +5,7 @@
 //! the long files are streamed. docs/reference/scenarios.md describes the formats.
 
 mod air;
+mod group;
 mod history;
 mod lines;
 mod message;
@@ -14,9 +15,10 @@ mod summary;
 mod timeline;
 
 pub use air::{AirCourse, AirLog, ModemCourse};
+pub use group::{AppMessage, Deed, GroupStep, Listing};
 pub use harbor_region::FileError;
 pub use history::{Event, HISTORY_FILE, History, HistoryWriter, Place, Reason, What};
-pub use message::{Body, Digest, Message, MessageId, Notice};
+pub use message::{Body, CheckIn, Digest, Message, MessageId, Notice};
 pub use people::{Resident, ResidentId, read_residents};
 pub use scenario::{Outline, REGION_FILE, RESIDENTS_FILE, Scenario};
 pub use summary::{

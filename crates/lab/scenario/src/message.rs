@@ -45,6 +45,26 @@ pub enum Body {
     Text(String),
     /// This many bytes, which follow from the message's id.
     Bytes(usize),
+    CheckIn(CheckIn),
+}
+
+/// "I'm safe", or "I need supplies", with no words.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CheckIn {
+    pub needs_supplies: bool,
+    /// It may take the place of a call for supplies.
+    pub replaces_need: bool,
+    /// Zero if unsaid.
+    pub people: u8,
+}
+
+impl CheckIn {
+    pub const MOST_PEOPLE: u8 = 31;
+
+    /// What its digest is of.
+    pub fn text(self) -> String {
+        format!("{} {}", if self.needs_supplies { "supplies" } else { "safe" }, self.people)
+    }
 }
 
 /// The first eight bytes of a body's SHA-256.
@@ -58,12 +78,14 @@ impl Message {
         match &self.body {
             Body::Text(text) => text.len(),
             Body::Bytes(length) => *length,
+            Body::CheckIn(_) => 0,
         }
     }
 
     pub fn body_bytes(&self) -> Cow<'_, [u8]> {
         match &self.body {
             Body::Text(text) => text.as_bytes().into(),
+            Body::CheckIn(check_in) => check_in.text().into_bytes().into(),
             Body::Bytes(length) => {
                 let blocks = (0u64..).map(|block| Sha256::digest(format!("{}:{block}", self.id)));
                 blocks.flatten().take(*length).collect()

@@ -59,6 +59,7 @@ pub struct Outline {
     /// Over all alerts, the residents of their counties.
     pub alert_readers: usize,
     pub plans: u64,
+    pub has_groups: bool,
     /// The time of the last step before the end.
     pub last_step: Duration,
     pub end: Duration,
@@ -142,6 +143,7 @@ impl Scenario {
     pub fn outline(&self) -> Result<Outline, FileError> {
         let (mut timeline, mut outline) = (self.timeline()?, Outline::default());
         let (mut ids, mut snapshots, mut backups) = <(FxHashSet<_>, FxHashSet<_>, FxHashSet<_>)>::default();
+        let mut groups = FxHashSet::default();
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             (outline.last_step, outline.end) = (outline.end, at);
             match action {
@@ -185,6 +187,27 @@ impl Scenario {
                     }
                     if let Some(id) = ids.replace(notice.id.clone()) {
                         return Err(timeline.repeated(&id));
+                    }
+                }
+                Action::Group(step) => {
+                    let (group, most) = (step.group, Class::Normal.largest_body_bytes() / 2);
+                    outline.has_groups = true;
+                    match step.deed {
+                        crate::Deed::Make { .. } if !groups.insert(group) => {
+                            return Err(timeline.error(format!("group {group} is made twice")));
+                        }
+                        _ if !groups.contains(&group) => {
+                            return Err(timeline.error(format!("nobody has made group {group}")));
+                        }
+                        crate::Deed::Post { text, .. } if text.len() > most => {
+                            return Err(
+                                timeline.error(format!("a post's text may have at most {most} bytes"))
+                            );
+                        }
+                        crate::Deed::Post { id, .. } if !ids.insert(id.clone()) => {
+                            return Err(timeline.repeated(&id));
+                        }
+                        _ => {}
                     }
                 }
                 Action::Publish { .. } => outline.plans += 1,

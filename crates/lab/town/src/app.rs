@@ -30,6 +30,10 @@ pub struct App {
     pub(crate) published: Option<Bytes>,
     /// The calls that desks have given back to it after a restore, under labels that no timeline has.
     pub(crate) recalled: Vec<Label>,
+    /// The latest of the timeline's sends that it was given.
+    pub(crate) last_send: Option<Label>,
+    /// The post whose copies it is telling of.
+    pub(crate) last_post: Option<Label>,
     listed_ids: Vec<MessageId>,
 }
 
@@ -53,25 +57,32 @@ impl App {
             backup: None,
             published: None,
             recalled: Vec::new(),
+            last_send: None,
+            last_post: None,
             listed_ids: Vec::new(),
         }
     }
 
     /// The label of a new message or call, which is unsettled from now on.
     pub(crate) fn begin(&mut self, id: MessageId) -> Label {
-        let label = match id {
+        let label = self.label(id);
+        self.unsettled.insert(label);
+        label
+    }
+
+    pub(crate) fn label(&mut self, id: MessageId) -> Label {
+        match id {
             MessageId::Number(number) if number < FIRST_LISTED_LABEL => Label(number),
             other => {
                 self.listed_ids.push(other);
                 Label(FIRST_LISTED_LABEL + self.listed_ids.len() as u64 - 1)
             }
-        };
-        self.unsettled.insert(label);
-        label
+        }
     }
 
     pub(crate) fn id(&self, Label(label): Label) -> MessageId {
         match label.checked_sub(FIRST_LISTED_LABEL) {
+            _ if let Some(id) = crate::groups::own_id(Label(label)) => id,
             Some(place) => self.listed_ids[place as usize].clone(),
             None => MessageId::Number(label),
         }

@@ -12,10 +12,14 @@ use crate::note::Sight;
 /// How long a run goes on once nothing is left to happen.
 const LINGER: Duration = Duration::from_secs(10);
 
+/// An app may wait for half an hour before it asks the next member for a group's list.
+const LINGER_WITH_GROUPS: Duration = Duration::from_secs(1810);
+
 /// A run stops at `end`, or 10 s after only `end` is left and every send is settled, every call answered and every
 /// alert shown to all in its county.
 pub struct Ending {
     end: Instant,
+    linger: Duration,
     unsettled: u64,
     /// Who has seen or written each alert, and how many such pairs there can be.
     alerted: FxHashSet<(MessageId, ResidentId)>,
@@ -29,7 +33,8 @@ impl Ending {
         // Nobody reports when a plan has reached every node, so a run with one goes on to its end.
         let latest = zero + if outline.plans > 0 { outline.end } else { outline.last_step };
         let (alerted, all_alerted) = (outline.alerts.iter().cloned().collect(), outline.alert_readers);
-        Self { end: zero + outline.end, unsettled: outline.sends, alerted, all_alerted, latest }
+        let linger = if outline.has_groups { LINGER_WITH_GROUPS } else { LINGER };
+        Self { end: zero + outline.end, linger, unsettled: outline.sends, alerted, all_alerted, latest }
     }
 
     /// Give it the notes of all shards, in any order.
@@ -54,7 +59,7 @@ impl Ending {
     /// Ask again after each note. A restore moves it later, as the app must settle again what it has forgotten.
     pub fn stops_at(&self) -> Instant {
         if self.unsettled == 0 && self.alerted.len() == self.all_alerted {
-            self.end.min(self.latest + LINGER)
+            self.end.min(self.latest + self.linger)
         } else {
             self.end
         }

@@ -14,6 +14,7 @@ mod devices;
 mod dispatcher;
 mod ending;
 mod founding;
+mod groups;
 mod memo;
 mod note;
 mod sampling;

@@ -1,8 +1,8 @@
 //! What an app saw, before it is a line of the history.
 
 use harbor_bundle::Instant;
-use harbor_client::Body;
-use harbor_scenario::{Digest, Event, MessageId, Place, ResidentId, What};
+use harbor_client::{Body, InGroup};
+use harbor_scenario::{CheckIn, Digest, Event, MessageId, Place, ResidentId, What};
 use rayon::prelude::*;
 
 use crate::WORKERS;
@@ -14,7 +14,7 @@ pub struct Note {
     pub at: Instant,
     /// It is the first word that one send was refused, delivered or expired, or one call answered.
     pub(crate) settles: bool,
-    /// How many settled sends a restore has made unsettled again.
+    /// How many settled sends a restore has made unsettled again, or one for a message that an app has made.
     pub(crate) unsettles: u64,
     pub(crate) sight: Sight,
 }
@@ -25,8 +25,16 @@ pub(crate) enum Sight {
     Other(What),
 }
 
-fn digest_of(body: &Body) -> Digest {
-    let work_out = || body.unpack().map_or(Digest([0; 8]), |plain| Digest::of(&plain));
+pub(crate) fn digest_of(body: &Body) -> Digest {
+    let work_out = || match (body.unpack(), body.check_in(), body.in_group()) {
+        (Err(_), ..) => Digest([0; 8]),
+        (_, Some(harbor_client::CheckIn { needs_supplies, replaces_need, people }), _) => {
+            Digest::of(CheckIn { needs_supplies, replaces_need, people }.text().as_bytes())
+        }
+        (Ok(plain), _, Some(InGroup::Post(group))) => Digest::of_post(group.number(), &plain),
+        (_, _, Some(InGroup::Upkeep(_))) => Digest::of(body.packed()),
+        (Ok(plain), None, None) => Digest::of(&plain),
+    };
     DIGESTS.get(body.class(), body.packed(), work_out)
 }
 

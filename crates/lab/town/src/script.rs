@@ -4,9 +4,9 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_client::Body;
+use harbor_client::{Body, CheckIn, Part};
 use harbor_region::NodeId;
-use harbor_scenario::{Action, FileError, MessageId, Notice, ResidentId, Step, Timeline};
+use harbor_scenario::{Action, FileError, GroupStep, Message, MessageId, Notice, ResidentId, Step, Timeline};
 use rayon::prelude::*;
 
 use crate::WORKERS;
@@ -53,6 +53,7 @@ impl UserAction {
 pub(crate) enum Task {
     Send { id: MessageId, to: ResidentId, body: Body, lifetime: Duration },
     Call { id: MessageId, words: Body },
+    Group(Box<GroupStep>),
     Move(Option<NodeId>),
     Alert(Notice),
     Publish(Vec<NodeId>),
@@ -66,8 +67,7 @@ impl From<Action> for Cue {
     fn from(action: Action) -> Self {
         let (resident, task) = match action {
             Action::Send(message) => {
-                let plain = message.body_bytes();
-                let body = PACKED.get(message.class, &plain, || Body::pack(message.class, &plain));
+                let body = pack(&message);
                 (
                     message.from,
                     Task::Send { id: message.id, to: message.to, body, lifetime: message.lifetime },
@@ -77,6 +77,7 @@ impl From<Action> for Cue {
                 call.from,
                 Task::Call { id: call.id, words: Body::pack(Class::Emergency, call.text.as_bytes()) },
             ),
+            Action::Group(step) => (step.from, Task::Group(step)),
             Action::Move { resident, node } => (resident, Task::Move(node)),
             Action::Alert(notice) => (notice.from, Task::Alert(notice)),
             Action::Publish { from, revoke } => (from, Task::Publish(revoke)),
@@ -87,6 +88,15 @@ impl From<Action> for Cue {
         };
         Self::UserAction(UserAction { resident, task })
     }
+}
+
+fn pack(message: &Message) -> Body {
+    if let harbor_scenario::Body::CheckIn(it) = message.body {
+        let harbor_scenario::CheckIn { needs_supplies, replaces_need, people } = it;
+        return Body::wordless().with(Part::CheckIn(CheckIn { needs_supplies, replaces_need, people }));
+    }
+    let plain = message.body_bytes();
+    PACKED.get(message.class, &plain, || Body::pack(message.class, &plain))
 }
 
 type Line = Result<(Duration, Cue), FileError>;

@@ -5,9 +5,12 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use harbor_bundle::app::{BulletinRequest, Packet, Refusal, ToApp, ToNode};
 use harbor_bundle::{BundleId, Instant, ResidentKey};
-use harbor_client::{CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, Stats};
+use harbor_client::{
+    CallEvent, CallState, Card, Client, Draft, Error, Event, GroupEvent, InGroup, MemoryStorage,
+    MessageId as Label, Stats,
+};
 use harbor_region::{CountyCode, Division, NodeId};
-use harbor_scenario::{MessageId, Place, Reason, ResidentId, Scenario, What};
+use harbor_scenario::{AppMessage, Deed, GroupStep, MessageId, Place, Reason, ResidentId, Scenario, What};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,9 +19,9 @@ use crate::app::{App, Apps, Backup};
 use crate::bulletins::Bulletins;
 use crate::calls::{self, CallIds};
 use crate::devices::Clocks;
-use crate::note::Sight;
+use crate::note::{Sight, digest_of};
 use crate::script::Task;
-use crate::{Devices, Note, UserAction, founding};
+use crate::{Devices, Note, UserAction, founding, groups};
 
 /// Everyone's contact card.
 struct Directory {
@@ -209,8 +212,7 @@ impl Town {
         }
         match user_action.task {
             Task::Send { id, to, body, lifetime } => {
-                let card = self.directory.cards[to.index()];
-                let to = Card { home: self.division.seen_from(self.county_of(app), card.home), ..card };
+                let to = self.cards_for(app)(to);
                 let draft = Draft { id: self.apps[app].begin(id), to, body, lifetime };
                 self.touch(app).send(own, draft)?;
             }
@@ -221,6 +223,7 @@ impl Town {
                 let draft = calls::draft(id, words, (who, &self.directory.names[who.index()]), near);
                 self.touch(app).call(own, draft)?;
             }
+            Task::Group(step) => self.act_in_group(app, own, *step)?,
             Task::Move(to) => {
                 self.leave(app);
                 if let Some(from) = std::mem::replace(&mut self.apps[app].at, to) {
@@ -257,6 +260,28 @@ impl Town {
     /// The app rests until its resident does something.
     pub fn take_in(&mut self, app: Box<App>) {
         self.apps.0.insert(app.resident.index(), app);
+    }
+
+    fn act_in_group(&mut self, app: usize, own: Instant, step: GroupStep) -> Result<(), Error> {
+        let mut label = Label(0);
+        if let Deed::Post { id, .. } = &step.deed {
+            label = self.apps[app].label(id.clone());
+            let sight = Sight::Other(What::Posted { id: id.clone() });
+            self.notes.push_back(Note { at: self.now, settles: false, unsettles: 0, sight });
+        }
+        let (cards, home) = (self.cards_for(app), self.directory.cards[app].home);
+        let lifetime = self.division.part_of(home).plan.region.lifetime();
+        groups::perform((self.touch(app), own), step, (label, lifetime), cards)
+    }
+
+    /// Each resident's card, as this app's county names their home.
+    fn cards_for(&self, app: usize) -> impl Fn(ResidentId) -> Card + use<> {
+        let (directory, division, county) =
+            (Arc::clone(&self.directory), Arc::clone(&self.division), self.county_of(app));
+        move |who| {
+            let card = directory.cards[who.index()];
+            Card { home: division.seen_from(county, card.home), ..card }
+        }
     }
 
     pub fn drive(&mut self, now: Instant) -> Result<(), Error> {
@@ -416,6 +441,9 @@ impl Town {
             {
                 dispatcher.see(now, shown.call);
             }
+            if let Event::Queued { draft, .. } = &event {
+                self.note_draft(now, index, draft);
+            }
             self.note(now, self.apps[index].resident, event);
         }
         let app = &mut self.apps[index];
@@ -433,12 +461,28 @@ impl Town {
         Ok(())
     }
 
+    /// The history must tell of each message that is not in the timeline.
+    fn note_draft(&mut self, at: Instant, app: usize, draft: &Draft) {
+        let Some((id, to)) = groups::own_id(draft.id).zip(self.directory.owner(&draft.to.key)) else {
+            return self.apps[app].last_send = Some(draft.id);
+        };
+        let (app, is_copy) = (&mut self.apps[app], matches!(draft.body.in_group(), Some(InGroup::Post(_))));
+        let labels = [app.last_send, app.last_post.filter(|_| is_copy)];
+        let [after, post] = labels.map(|label| label.map(|label| app.id(label)));
+        let (from, digest) = (app.resident, digest_of(&draft.body));
+        let message = AppMessage { id, from, to, digest, lifetime: draft.lifetime, after, post };
+        app.unsettled.insert(draft.id);
+        let sight = Sight::Other(What::Wrote(Box::new(message)));
+        self.notes.push_back(Note { at, settles: false, unsettles: 1, sight });
+    }
+
     /// `None` for an event that the history has no line for.
     fn note(&mut self, at: Instant, to: ResidentId, event: Event) -> Option<()> {
         let app = &mut self.apps[to.index()];
         let settles = match event {
             Event::Refused { id, .. }
             | Event::Delivered { id }
+            | Event::Replaced { id }
             | Event::Expired { id, .. }
             | Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
                 app.unsettled.remove(&id)
@@ -479,6 +523,18 @@ impl Town {
             {
                 let line = if lateness.overdue_by().is_some() { What::GapOverdue } else { What::Pending };
                 return positions.try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(line(it)))));
+            }
+            Event::Replaced { id } => What::Replaced { id: app.id(id) },
+            Event::Skipped { from, mut positions } => {
+                return positions
+                    .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Skipped(it)))));
+            }
+            Event::Group(GroupEvent::Changed { group, .. }) => {
+                What::Listed(Box::new(groups::listing(to, *group, |key| self.directory.owner(key))))
+            }
+            Event::Group(GroupEvent::Posted { id, .. }) => {
+                app.last_post = Some(id);
+                return None;
             }
             Event::Alert(signed) => self.directory.bulletins.line(to, &signed)?,
             Event::Withheld { id } => What::Withheld { id: app.id(id) },

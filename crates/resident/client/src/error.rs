@@ -41,4 +41,6 @@ pub enum Error {
     WordsTooLong,
     #[error("this dispatcher has no such call")]
     UnknownCall,
+    #[error(transparent)]
+    Group(#[from] crate::GroupError),
 }

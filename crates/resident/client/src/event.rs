@@ -205,6 +205,7 @@ pub enum Event {
     /// An alert or an update has come, has been checked, and is in force. See [`crate::Client::alerts`].
     Alert(harbor_alert::Signed),
     Call(CallEvent),
+    Group(crate::GroupEvent),
 
     Attached {
         node: NodeId,

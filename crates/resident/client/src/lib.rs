@@ -21,6 +21,7 @@ mod clock;
 mod error;
 mod event;
 mod expiry;
+mod group;
 mod identity;
 mod log;
 mod part;
@@ -41,6 +42,9 @@ pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
 pub use expiry::{Lateness, OverdueBy};
+pub use group::{
+    Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, MOST_MEMBERS, Member, Post,
+};
 pub use identity::Identity;
 pub use part::{CheckIn, Part, PassedCard, Position};
 pub use stats::{Discard, Purpose, Stats};

@@ -18,7 +18,7 @@ pub enum Part {
     Name(String),
     Position(Position),
     Card(PassedCard),
-    /// The message belongs to a group, of which the client knows nothing.
+    /// The message belongs to a group. `client/groups/word.rs` defines these bytes.
     Group(Vec<u8>),
     /// Its byte has the top bit set, and the rest of that byte is the whole check-in.
     #[serde(skip)]

@@ -1,4 +1,5 @@
 mod calls;
+mod families;
 mod play;
 mod promises;
 mod restores;

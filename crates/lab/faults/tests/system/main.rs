@@ -8,6 +8,7 @@ mod closed_apps;
 mod crowds;
 mod detours;
 mod fairness;
+mod families;
 mod first_evacuee;
 mod forgery;
 mod full_modem;

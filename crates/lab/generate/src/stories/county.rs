@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::{Medium, NodeKind, Window};
-use harbor_scenario::{Action, Message, ResidentId, Scenario, StartDisk};
+use harbor_scenario::{Action, Body, CheckIn, Message, ResidentId, Scenario, StartDisk};
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::HOUR_S;
@@ -29,6 +29,9 @@ const DISTRICTS_EACH_DESK: usize = 5;
 pub const CUT_S: f64 = 30.0;
 pub const BURST_S: f64 = 120.0;
 const FLOODED_RESIDENTS: usize = 13_000;
+const RESIDENTS_CHECKING_IN: f64 = 30_000.0;
+const RELATIVES: usize = 4;
+const SUPPLIES_SHARE: f64 = 0.1;
 
 fn residents_for(land: &Land) -> usize {
     land.region.nodes.len() * RESIDENTS / NODES
@@ -68,6 +71,42 @@ pub fn storm(mut script: Script, end_s: f64) -> Scenario {
 
 pub fn storm_long(mut script: Script) -> Scenario {
     weather(&mut script, 12.0 * HOUR_S);
+    aftermath(script)
+}
+
+/// The burst's emergencies stay, and so does all that follows it.
+pub fn check_ins(mut script: Script) -> Scenario {
+    weather(&mut script, 12.0 * HOUR_S);
+    let burst_s = CUT_S..CUT_S + BURST_S;
+    script.steps.retain(|step| match &step.action {
+        Action::Send(message) => {
+            message.class == Class::Emergency || !burst_s.contains(&step.at.as_secs_f64())
+        }
+        _ => true,
+    });
+    let everyone = (0..script.people.count() as u32).map(ResidentId);
+    let mut senders =
+        Vec::from_iter(everyone.filter(|&who| script.people.contacts_of(who).len() >= RELATIVES));
+    senders.shuffle(&mut script.rng);
+    senders.truncate((RESIDENTS_CHECKING_IN * scale(&script)).round() as usize);
+    for from in senders {
+        let rng = &mut script.rng;
+        let relatives = Vec::from_iter(script.people.contacts_of(from).sample(rng, RELATIVES).copied());
+        let (needs_supplies, people) = (rng.random_bool(SUPPLIES_SHARE), rng.random_range(1..=5));
+        let body = Body::CheckIn(CheckIn { needs_supplies, people, ..CheckIn::default() });
+        let t_s = rng.random_range(burst_s.clone());
+        for to in relatives {
+            script.at(
+                t_s,
+                Action::Send(Message { body: body.clone(), ..Script::junk(from, to, Class::Normal, 0) }),
+            );
+        }
+    }
+    aftermath(script)
+}
+
+/// What follows the burst of a long storm.
+fn aftermath(mut script: Script) -> Scenario {
     let abuser = script.people.anyone(&mut script.rng);
     if let Some(desk) = script.people.nearest_desk(&script.land.region, abuser) {
         script.stream(600.0..HOUR_S, 1.0, |script| script.message(abuser, desk, Class::Emergency));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_region::{ChannelId, LinkId, Medium, NodeId, Region};
 
-use crate::{Message, Notice, ResidentId};
+use crate::{GroupStep, Message, Notice, ResidentId};
 
 pub use read::Timeline;
 pub(crate) use write::write_step;
@@ -23,6 +23,7 @@ pub struct Step {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Send(Message),
+    Group(Box<GroupStep>),
     /// A resident presses the emergency button, and changes no default.
     Call(Notice),
     /// A desk warns the whole region for 24 hours.

@@ -9,9 +9,10 @@ use harbor_region::input::{Fields, Names, Value, quoted};
 use harbor_region::{ChannelId, FileError, LinkId, NodeId, Region};
 
 use super::{Action, CARRIERS, CLASSES, DiskState, Paths, START_DISKS, StartDisk, Step};
+use crate::group::HIGHEST_GROUP;
 use crate::lines::JsonLines;
 use crate::people::{node_names, resident_names};
-use crate::{Body, Message, MessageId, Notice, Resident, ResidentId};
+use crate::{Body, CheckIn, Deed, GroupStep, Message, MessageId, Notice, Resident, ResidentId};
 
 /// Far enough over the bulk limit to test refusals, and small enough to build in memory.
 const LARGEST_BODY_BYTES: u64 = 256 << 20;
@@ -22,8 +23,18 @@ const MOST_IGNORED_KEYS: usize = 32;
 type Read = fn(&Directory, Fields) -> Result<Action, FileError>;
 
 /// Each action's word, its keys, and how to read it.
-const ACTIONS: [(&str, (&[&str], Read)); 21] = [
+const ACTIONS: [(&str, (&[&str], Read)); 25] = [
     ("send", (&["t", "do", "id", "from", "to", "class", "text", "bytes", "lifetime_s"], Directory::send)),
+    (
+        "check_in",
+        (
+            &["t", "do", "id", "from", "to", "needs_supplies", "replaces_need", "people", "lifetime_s"],
+            Directory::check_in,
+        ),
+    ),
+    ("make_group", (&["t", "do", "group", "from", "name", "members"], Directory::make_group)),
+    ("edit_group", (&["t", "do", "group", "from", "name", "add", "remove"], Directory::edit_group)),
+    ("post", (&["t", "do", "id", "group", "from", "text"], Directory::post)),
     ("call", (NOTICE, |names, line| names.notice(line).map(Action::Call))),
     ("alert", (NOTICE, |names, line| names.notice(line).map(Action::Alert))),
     ("publish", (&["t", "do", "from", "revoke"], Directory::publish)),
@@ -201,14 +212,51 @@ impl Directory {
             (None, Some(bytes)) => Body::Bytes(bytes.whole(0..=LARGEST_BODY_BYTES)? as usize),
             _ => return Err(line.error("a send has either \"text\" or \"bytes\"")),
         };
+        self.message(line, line.require("class")?.word(&CLASSES)?, body)
+    }
+
+    fn check_in(&self, line: Fields) -> Result<Action, FileError> {
+        let flag = |key| line.optional(key, Value::flag).map(Option::unwrap_or_default);
+        let people = line.optional("people", |count| count.whole(0..=CheckIn::MOST_PEOPLE.into()))?;
+        let (needs_supplies, replaces_need) = (flag("needs_supplies")?, flag("replaces_need")?);
+        let check_in = CheckIn { needs_supplies, replaces_need, people: people.unwrap_or(0) as u8 };
+        self.message(line, harbor_bundle::Class::Normal, Body::CheckIn(check_in))
+    }
+
+    fn message(&self, line: Fields, class: harbor_bundle::Class, body: Body) -> Result<Action, FileError> {
         Ok(Action::Send(Message {
             id: MessageId::read(line.require("id")?)?,
             from: self.resident(line, "from")?,
             to: self.resident(line, "to")?,
-            class: line.require("class")?.word(&CLASSES)?,
+            class,
             body,
             lifetime: line.optional("lifetime_s", |span| span.seconds(0.0))?.unwrap_or(self.lifetime),
         }))
+    }
+
+    fn residents(&self, line: Fields, key: &str) -> Result<Vec<ResidentId>, FileError> {
+        line.each(key, |name| ResidentId::read(name, &self.residents))
+    }
+
+    fn in_group(&self, line: Fields, deed: Deed) -> Result<Action, FileError> {
+        let (group, from) = (line.require("group")?.whole(0..=HIGHEST_GROUP)?, self.resident(line, "from")?);
+        Ok(Action::Group(Box::new(GroupStep { group, from, deed })))
+    }
+
+    fn make_group(&self, line: Fields) -> Result<Action, FileError> {
+        let name = line.require("name")?.text()?.to_owned();
+        self.in_group(line, Deed::Make { name, members: self.residents(line, "members")? })
+    }
+
+    fn edit_group(&self, line: Fields) -> Result<Action, FileError> {
+        let name = line.optional("name", |name| name.text().map(str::to_owned))?;
+        let (add, remove) = (self.residents(line, "add")?, self.residents(line, "remove")?);
+        self.in_group(line, Deed::Edit { name, add, remove })
+    }
+
+    fn post(&self, line: Fields) -> Result<Action, FileError> {
+        let Notice { id, text, .. } = self.notice(line)?;
+        self.in_group(line, Deed::Post { id, text })
     }
 
     fn notice(&self, line: Fields) -> Result<Notice, FileError> {

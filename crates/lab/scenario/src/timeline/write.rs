@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{Action, CARRIERS, DiskState, Paths, START_DISKS, Step};
 use crate::lines::seconds;
-use crate::{Body, Message, Notice, Resident, ResidentId};
+use crate::{Body, Deed, GroupStep, Message, Notice, Resident, ResidentId};
 
 pub(crate) fn write_step(
     out: &mut impl Write,
@@ -32,6 +32,7 @@ impl<W: Write> Line<'_, W> {
         let name_of = |node: NodeId| &region.node(node).name;
         match action {
             Action::Send(message) => self.send(message),
+            Action::Group(step) => self.in_group(step),
             Action::Call(notice) => self.notice("call", notice),
             Action::Alert(notice) => self.notice("alert", notice),
             Action::Publish { from, revoke } => {
@@ -74,14 +75,42 @@ impl<W: Write> Line<'_, W> {
     }
 
     fn send(&mut self, message: &Message) -> io::Result<&mut Self> {
-        self.put("do", "send")?.put("id", &message.id)?;
-        self.resident("from", message.from)?.resident("to", message.to)?.put("class", message.class)?;
+        let is_check_in = matches!(message.body, Body::CheckIn(_));
+        self.put("do", if is_check_in { "check_in" } else { "send" })?.put("id", &message.id)?;
+        self.resident("from", message.from)?.resident("to", message.to)?;
+        if !is_check_in {
+            self.put("class", message.class)?;
+        }
         if message.lifetime != self.region.lifetime() {
             self.put("lifetime_s", seconds(message.lifetime))?;
         }
         match &message.body {
             Body::Text(text) => self.put("text", text),
             Body::Bytes(length) => self.put("bytes", length),
+            Body::CheckIn(it) => self
+                .put("needs_supplies", it.needs_supplies)?
+                .put("replaces_need", it.replaces_need)?
+                .put("people", it.people),
+        }
+    }
+
+    fn residents(&mut self, key: &str, residents: &[ResidentId]) -> io::Result<&mut Self> {
+        self.put(key, Vec::from_iter(residents.iter().map(|who| &self.residents[who.index()].name)))
+    }
+
+    fn in_group(&mut self, GroupStep { group, from, deed }: &GroupStep) -> io::Result<&mut Self> {
+        let verb = match deed {
+            Deed::Make { .. } => "make_group",
+            Deed::Edit { .. } => "edit_group",
+            Deed::Post { .. } => "post",
+        };
+        self.put("do", verb)?.put("group", group)?.resident("from", *from)?;
+        match deed {
+            Deed::Make { name, members } => self.put("name", name)?.residents("members", members),
+            Deed::Edit { name, add, remove } => {
+                self.put("name", name)?.residents("add", add)?.residents("remove", remove)
+            }
+            Deed::Post { id, text } => self.put("id", id)?.put("text", text),
         }
     }
 

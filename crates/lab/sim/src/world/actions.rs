@@ -45,6 +45,7 @@ impl World<'_> {
             Action::Corrupt(nodes) => nodes.into_iter().for_each(|node| self.corrupt(node)),
             // The script gives these as user actions, and the stopping rule knows the end.
             Action::Send(_)
+            | Action::Group(_)
             | Action::Call(_)
             | Action::Alert(_)
             | Action::Publish { .. }

@@ -11,6 +11,7 @@ mod counties;
 mod devices;
 mod foresight;
 mod former;
+mod groups;
 mod handshake;
 mod link;
 mod open;
@@ -70,6 +71,7 @@ pub struct Client<S = MemoryStorage> {
     looks: overdue::Looks,
     plan: Option<Arc<Plan>>,
     calls: Calls,
+    groups: groups::Groups,
     link: Link,
     alerts: Alerts,
     /// The conversations whose receipts leave with the next commit.
@@ -140,6 +142,7 @@ impl<S: Storage> Client<S> {
             looks: Default::default(),
             plan: None,
             calls: Calls::default(),
+            groups: Default::default(),
             link: Link::default(),
             alerts: Alerts::default(),
             prompt_receipts: Vec::new(),
@@ -152,6 +155,7 @@ impl<S: Storage> Client<S> {
         client.alerts = Alerts::load(&client.records, &keys)?;
         client.releases = releases::Releases::load(&client.records, &keys)?;
         client.calls = Calls::load(&client.records, &keys)?;
+        client.groups = groups::Groups::load(&client.records, &keys)?;
         for row in Table::Conversation.rows(&keys) {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
             client.book.index(&conversation);
@@ -200,6 +204,7 @@ impl<S: Storage> Client<S> {
                 Ok(())
             })?;
         }
+        self.drive_groups(now)?;
         self.repeat_next_file(now)?;
         self.foresee_receipts()?;
         self.drive_calls(now)?;
@@ -234,6 +239,7 @@ impl<S: Storage> Client<S> {
             .chain(self.looks.deadline())
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
+            .chain(self.groups_deadline())
             .chain(self.clock_deadline())
             .min()
     }

@@ -77,6 +77,8 @@ pub enum Table {
     Sent,
     /// In order of writing, the envelopes whose release a node has yet to hear.
     Release = 56,
+    /// By its id.
+    Group = 60,
 }
 
 impl Table {

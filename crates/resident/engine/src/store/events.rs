@@ -127,7 +127,8 @@ impl Store {
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
             // Alerts are in the client's own records.
             Event::Alert(_) => Ok(()),
-            Event::Attached { .. }
+            Event::Group(_)
+            | Event::Attached { .. }
             | Event::Detached
             | Event::Displaced
             | Event::Outlook { .. }

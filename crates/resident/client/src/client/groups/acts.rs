@@ -1,0 +1,145 @@
+//! Making a group, changing its list, and writing to it.
+
+use harbor_bundle::{Class, Instant};
+
+use super::MOST_GROUPS;
+use super::list::{Entry, List, MOST_ENTRIES, Piece, Summary, Title};
+use super::word::{Said, Word};
+use crate::client::Client;
+use crate::seal::is_usable;
+use crate::{
+    Error, Event, GroupEdit, GroupError, GroupEvent, GroupId, LONGEST_NAME_BYTES, MOST_MEMBERS, Member,
+    MessageId, Post, Storage, Trust,
+};
+
+/// The rest of a list's room is for those whom others add meanwhile.
+const MOST_EVER_ADDED: usize = MOST_ENTRIES - 4 * MOST_MEMBERS;
+/// The app stores each copy until it is confirmed.
+const LARGEST_COPIES_BYTES: usize = 32 << 20;
+
+impl<S: Storage> Client<S> {
+    /// The others know the resident by `own_name`. If there is such a group already, nothing happens.
+    pub fn make_group(
+        &mut self,
+        now: Instant,
+        id: GroupId,
+        own_name: &str,
+        mut edit: GroupEdit,
+    ) -> Result<(), Error> {
+        if self.group(id).is_some() {
+            return Ok(());
+        }
+        if !self.make_room(MOST_GROUPS) {
+            return Err(GroupError::TooManyGroups.into());
+        }
+        let is_walk_up = self.identity.is_walk_up;
+        edit.add.insert(0, Member { card: self.card(), name: own_name.to_owned(), is_walk_up });
+        self.change_list(now, id, &List::default(), edit)
+    }
+
+    /// Any member may. What is so already is left out, so to repeat an edit does nothing.
+    pub fn edit_group(&mut self, now: Instant, id: GroupId, edit: GroupEdit) -> Result<(), Error> {
+        let list = self.joined_list(now, id)?;
+        self.change_list(now, id, &list, edit)
+    }
+
+    /// Sends a copy to each other member whom the resident has not blocked.
+    pub fn send_to_group(
+        &mut self,
+        now: Instant,
+        Post { id, group, body, lifetime, only }: Post,
+    ) -> Result<(), Error> {
+        let (me, list) = (self.card().key, self.joined_list(now, group)?);
+        let mut copies = Vec::new();
+        for key in list.members().filter(|key| *key != me && only.as_ref().is_none_or(|it| it.contains(key)))
+        {
+            let label = MessageId::of_group(blake3::hash(&crate::wire::encode(&(me, key, id))).as_bytes());
+            copies.extend((self.trust_of(&key)? != Trust::Blocked).then_some((key, label)));
+        }
+        let body = Said { group, digest: list.digest(), word: Word::Post }.on(body);
+        let obstacles = [
+            (body.class() == Class::Emergency || body.check_in().is_some(), GroupError::Personal),
+            (!body.fits(), GroupError::TooLong),
+            (copies.is_empty(), GroupError::Nobody),
+            (copies.len() >= 2 * MOST_MEMBERS, GroupError::TooManyMembers),
+            (copies.len() * body.packed().len() > LARGEST_COPIES_BYTES, GroupError::TooLarge),
+        ];
+        if let Some((_, error)) = obstacles.into_iter().find(|&(applies, _)| applies) {
+            return Err(error.into());
+        }
+        let posted = GroupEvent::Posted { id, group, body: body.clone(), copies: copies.clone() };
+        self.events.push(Event::Group(posted));
+        self.with_group(group, |client, replica| {
+            let send = |(to, id)| client.send_to_member(now, replica, to, (id, body.clone(), lifetime));
+            copies.into_iter().try_for_each(send)
+        })
+    }
+
+    /// It commits first, so that a removal counts as soon as it has come.
+    fn joined_list(&mut self, now: Instant, id: GroupId) -> Result<List, Error> {
+        self.drive(now)?;
+        let is_joined = self.group(id).is_some_and(|group| group.is_joined);
+        Ok(self.groups.0.get(&id).filter(|_| is_joined).ok_or(GroupError::NotJoined)?.list.clone())
+    }
+
+    fn change_list(
+        &mut self,
+        now: Instant,
+        id: GroupId,
+        before: &List,
+        mut edit: GroupEdit,
+    ) -> Result<(), Error> {
+        edit.add.iter_mut().for_each(|member| member.card.home = self.full_name(member.card.home));
+        let (me, piece, mut after) = (self.card().key, piece_for(before, edit)?, before.clone());
+        let changes = after.join(piece.clone());
+        let newcomers = Vec::from_iter(after.members().filter(|key| !before.has(key) && *key != me));
+        if !newcomers.is_empty() && after.members().count() > MOST_MEMBERS {
+            return Err(GroupError::TooManyMembers.into());
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.with_group(id, |client, replica| {
+            replica.list = after;
+            newcomers.iter().for_each(|key| replica.forget_peer(key));
+            replica.review_denials(now, me);
+            client.tell_of_group(replica.view(id, &me), Some(me), changes);
+            for to in before.members().filter(|key| *key != me) {
+                // Whoever is removed learns nothing else.
+                let own = || replica.list.turning(&to, replica.list.turn_of(&to));
+                let piece = if replica.list.has(&to) { piece.clone() } else { own() };
+                client.say(now, (id, replica), to, Word::Change(piece))?;
+            }
+            for to in newcomers {
+                for piece in replica.list.beyond(&Summary::default(), &[me, to]) {
+                    client.say(
+                        now,
+                        (id, replica),
+                        to,
+                        Word::Invitation { piece, is_new: before.entries.is_empty() },
+                    )?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+fn piece_for(list: &List, GroupEdit { name, mut add, remove }: GroupEdit) -> Result<Piece, Error> {
+    add.retain(|member| !list.has(&member.card.key));
+    if name.as_ref().is_some_and(|name| name.len() > LONGEST_NAME_BYTES) {
+        return Err(Error::NameTooLong);
+    }
+    if add.iter().any(|member| !is_usable(&member.card.key) || member.card.key.is_stand_in()) {
+        return Err(Error::UnusableKey);
+    }
+    if list.entries.len() >= MOST_EVER_ADDED && add.iter().any(|it| list.turn_of(&it.card.key) == 0) {
+        return Err(GroupError::WornOut.into());
+    }
+    let removed = remove.iter().filter(|key| list.has(key)).map(|key| &list.entries[key].member);
+    let entries =
+        add.iter().chain(removed).map(|it| Entry::new(it, list.turn_of(&it.card.key) + 1)).collect();
+    let title =
+        name.filter(|name| *name != list.title.text).map(|text| Title { turn: list.title.turn + 1, text });
+    Ok(Piece { title, entries })
+}

@@ -1,0 +1,230 @@
+//! Groups. There is no key for a group: a member sends each other member a copy, in their own conversation. So each copy
+//! has that conversation's seal, order, receipt and repair, and goes only to those whom its sender lists.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `list` | The name and the members, as a value that only grows |
+//! | `word` | What apps say about it |
+//! | `replica` | When they say it, so that all come to agree |
+//! | `acts` | What the resident does |
+
+mod acts;
+mod list;
+mod replica;
+mod word;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use harbor_bundle::{Instant, ResidentKey};
+use replica::Replica;
+use word::{Said, Word};
+
+use super::Client;
+use crate::seal::pair_secret;
+use crate::state::{Records, Table};
+use crate::{
+    Body, Card, Draft, Error, Event, Group, GroupChange, GroupEvent, GroupId, MessageId, RecordKey, Storage,
+    Trust,
+};
+
+const MOST_GROUPS: usize = 1024;
+/// Keys are free, so strangers can't take the room that the resident and her contacts may need.
+const MOST_GROUPS_FOR_STRANGERS: usize = 256;
+
+#[derive(Default)]
+pub struct Groups(BTreeMap<GroupId, Replica>);
+
+impl Groups {
+    pub fn load<S: Storage>(records: &Records<S>, keys: &[RecordKey]) -> Result<Self, Error> {
+        let read = |row| Ok((GroupId::numbered(row), records.get(Table::Group, row)?));
+        Table::Group.rows(keys).map(read).collect::<Result<_, _>>().map(Self)
+    }
+
+    fn those(&self, holds: impl Fn(&Replica) -> bool) -> Vec<GroupId> {
+        self.0.iter().filter(|(_, replica)| holds(replica)).map(|(&id, _)| id).collect()
+    }
+}
+
+impl MessageId {
+    /// The labels that the client gives to a group's messages are all this or higher.
+    pub const FIRST_OF_GROUPS: Self = Self(3 << 62);
+
+    fn of_group(random: &[u8]) -> Self {
+        Self(u64::from_le_bytes(std::array::from_fn(|index| random[index])) | Self::FIRST_OF_GROUPS.0)
+    }
+}
+
+impl<S: Storage> Client<S> {
+    /// `None` unless the resident is or was a member.
+    pub fn group(&self, id: GroupId) -> Option<Group> {
+        let replica = self.groups.0.get(&id).filter(|replica| !replica.list.entries.is_empty())?;
+        Some(self.localized(replica.view(id, &self.card().key)))
+    }
+
+    /// A list names each home as any county can read it.
+    fn localized(&self, mut group: Group) -> Group {
+        for member in group.members.iter_mut().chain(&mut group.former) {
+            member.card.home = self.local_name(member.card.home);
+        }
+        group
+    }
+
+    fn tell_of_group(&mut self, group: Group, by: Option<ResidentKey>, changes: Vec<GroupChange>) {
+        self.events.push(Event::Group(GroupEvent::Changed {
+            group: Box::new(self.localized(group)),
+            by,
+            changes,
+        }));
+    }
+
+    /// Whether no node has yet saved some word about this group's list.
+    pub fn has_unsaved_upkeep(&self, id: GroupId) -> bool {
+        let words = BTreeSet::from_iter(self.groups.0.get(&id).into_iter().flat_map(Replica::latest_words));
+        self.outbox.unexpired(Instant::ZERO).iter().any(|(_, it)| !it.is_accepted && words.contains(&it.id))
+    }
+
+    /// Sending would take the identity back from another device, which only the resident may do.
+    fn may_keep_up(&self) -> bool {
+        self.link.is_attached() && !self.is_displaced()
+    }
+
+    pub(super) fn groups_deadline(&self) -> Option<Instant> {
+        self.groups.0.values().filter_map(|replica| replica.due).min().filter(|_| self.may_keep_up())
+    }
+
+    /// Acts on the events that are about to be committed, and says what is due.
+    pub(super) fn drive_groups(&mut self, now: Instant) -> Result<(), Error> {
+        let (me, restore) = (self.card().key, self.restore);
+        for id in self.groups.those(|replica| replica.restore != restore) {
+            self.with_group(id, |client, replica| {
+                replica.note_own_restore(now, me, restore);
+                if replica.list.has(&me) {
+                    client.tell_of_group(replica.view(id, &me), None, Vec::new());
+                }
+                Ok(())
+            })?;
+        }
+        for index in 0..self.events.staged.len() {
+            match self.events.staged[index] {
+                Event::Shown { from, pos, ref body, .. } if let Some(said) = Said::of(body) => {
+                    self.hear_of_group(now, from, pos, said)?
+                }
+                Event::Restored { contact } | Event::Forked { from: contact, .. } => {
+                    self.note_in_groups(|replica| replica.note_restore_of(now, contact))
+                }
+                Event::Expired { id, .. } | Event::Refused { id, .. } | Event::Withheld { id }
+                    if id >= MessageId::FIRST_OF_GROUPS =>
+                {
+                    self.note_in_groups(|replica| replica.note_failure(now, id))
+                }
+                _ => {}
+            }
+        }
+        let is_due = |replica: &Replica| replica.due.is_some_and(|at| at <= now) && self.may_keep_up();
+        for id in self.groups.those(is_due) {
+            self.with_group(id, |client, replica| {
+                let words = replica.settle(now, me);
+                words.into_iter().try_for_each(|(to, word)| client.say(now, (id, replica), to, word))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Stores each group for which `note` returns true.
+    fn note_in_groups(&mut self, mut note: impl FnMut(&mut Replica) -> bool) {
+        for (id, replica) in &mut self.groups.0 {
+            if note(replica) {
+                self.records.put(Table::Group, id.number(), replica);
+            }
+        }
+    }
+
+    fn hear_of_group(&mut self, now: Instant, from: ResidentKey, pos: u64, said: Said) -> Result<(), Error> {
+        let (me, id) = (self.card().key, said.group);
+        let is_stranger = self.trust_of(&from)? == Trust::Stranger;
+        let most = if is_stranger { MOST_GROUPS_FOR_STRANGERS } else { MOST_GROUPS };
+        if from.is_stand_in() || from == me || !self.groups.0.contains_key(&id) && !self.make_room(most) {
+            return Ok(());
+        }
+        self.with_group(id, |client, replica| {
+            let before = replica.view(id, &me);
+            let heard = replica.hear(now, [me, from], pos, said);
+            let after = replica.view(id, &me);
+            if after != before {
+                client.tell_of_group(after, heard.is_first_hand.then_some(from), heard.changes);
+            }
+            let replies = heard.replies.into_iter().filter(|_| !client.is_displaced());
+            Vec::from_iter(replies)
+                .into_iter()
+                .try_for_each(|word| client.say(now, (id, replica), from, word))
+        })
+    }
+
+    /// Whether there are fewer groups than this, if need be without one that the resident is not in.
+    fn make_room(&mut self, most: usize) -> bool {
+        let me = self.card().key;
+        if self.groups.0.len() >= most
+            && let Some((&id, _)) = self.groups.0.iter().find(|(_, replica)| !replica.list.has(&me))
+        {
+            self.groups.0.remove(&id);
+            self.records.remove(Table::Group, id.number());
+        }
+        self.groups.0.len() < most
+    }
+
+    /// Changes one group, which is begun if need be.
+    fn with_group<T>(
+        &mut self,
+        id: GroupId,
+        change: impl FnOnce(&mut Self, &mut Replica) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut replica = self.groups.0.remove(&id).unwrap_or_else(|| Replica::new(self.restore));
+        let result = change(self, &mut replica);
+        self.records.put(Table::Group, id.number(), &replica);
+        self.groups.0.insert(id, replica);
+        result
+    }
+
+    fn trust_of(&self, key: &ResidentKey) -> Result<Trust, Error> {
+        let trust = |handle| self.book.read(&self.records, handle, |known| known.contact.trust);
+        self.book.handle_of(key).map_or(Ok(Trust::Stranger), trust)
+    }
+
+    fn say(
+        &mut self,
+        now: Instant,
+        (group, replica): (GroupId, &mut Replica),
+        to: ResidentKey,
+        word: Word,
+    ) -> Result<(), Error> {
+        let id = MessageId::of_group(&self.random.draw().tag::<8>(b"group", &[]));
+        replica.note_sent(to, id);
+        let lifetime = self.plan.as_ref().map_or(Draft::DEFAULT_LIFETIME, |plan| plan.region.lifetime());
+        let body = Said { group, digest: replica.list.digest(), word }.on(Body::wordless());
+        self.send_to_member(now, replica, to, (id, body, lifetime))
+    }
+
+    /// To share a group with someone doesn't make them a contact.
+    fn send_to_member(
+        &mut self,
+        now: Instant,
+        replica: &Replica,
+        key: ResidentKey,
+        (id, body, lifetime): (MessageId, Body, Duration),
+    ) -> Result<(), Error> {
+        if let Some(member) = replica.list.entries.get(&key).map(|entry| &entry.member)
+            && let card = (Card { key, home: self.local_name(member.card.home) })
+            && self.recognize(card)?.is_none()
+        {
+            let pair = pair_secret(&self.identity, &key).ok_or(Error::UnusableKey)?;
+            let mut conversation = self.meet(card, Trust::Stranger, pair)?;
+            conversation.contact.is_walk_up = member.is_walk_up;
+            self.events.push(Event::Contact(conversation.contact.clone()));
+            self.book.add(conversation);
+        }
+        let handle = self.book.handle_of(&key).ok_or(Error::UnknownContact)?;
+        let to = self.book.read(&self.records, handle, |known| known.contact.card)?;
+        self.send(now, Draft { id, to, body, lifetime })
+    }
+}

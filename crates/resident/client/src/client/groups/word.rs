@@ -1,0 +1,63 @@
+//! What one member's app says to another's. It is a part of a message in their own conversation, which proves who said it.
+
+use serde::{Deserialize, Serialize};
+
+use super::list::{Digest, Piece, Summary};
+use crate::{Body, GroupId, InGroup, Part, wire};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Said {
+    pub group: GroupId,
+    /// Of the sender's list.
+    pub digest: Digest,
+    pub word: Word,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Word {
+    /// The rest of the message is for the group.
+    Post,
+    /// I have done this, and am telling every member.
+    Change(Piece),
+    /// I have added you, and this is the list. If the group is new, every member gets the same one.
+    Invitation {
+        piece: Piece,
+        is_new: bool,
+    },
+    /// Ask me, if your list is another.
+    Probe,
+    /// My list is from a backup, so probe me.
+    Query,
+    /// Send me what this lacks. Unless it is a reply to your own, ask me in turn for what you lack.
+    Pull {
+        summary: Summary,
+        is_reply: bool,
+    },
+    Answer(Piece),
+    /// You are not on my list, which has this turn for you.
+    Unlisted(u64),
+    /// I am not in the group, and this is my turn.
+    Absent(u64),
+    /// A probe, from someone whom a member doesn't list. That may hold for you too, so probe everyone.
+    Warning,
+}
+
+impl Said {
+    pub fn of(body: &Body) -> Option<Self> {
+        body.parts().ok()?.into_iter().find_map(|part| match part {
+            Part::Group(bytes) => wire::decode(&bytes).ok(),
+            _ => None,
+        })
+    }
+
+    pub fn on(&self, body: Body) -> Body {
+        body.with(Part::Group(wire::encode(self)))
+    }
+}
+
+impl Body {
+    pub fn in_group(&self) -> Option<InGroup> {
+        let Said { group, word, .. } = Said::of(self)?;
+        Some(if word == Word::Post { InGroup::Post(group) } else { InGroup::Upkeep(group) })
+    }
+}
