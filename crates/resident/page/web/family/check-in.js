@@ -66,7 +66,8 @@ export async function showCheckIn(also) {
     ),
     needBox,
     el("fieldset", {}, el("legend", {}, t("Send to")), ...list.elements),
-    el("div", { className: "pair halves" }, field(t("How many of you?"), count), field(t("Words (optional)"), words)),
+    el("div", { className: "beside" }, field(t("How many of you?"), count)),
+    field(t("Words (optional)"), words),
     risk,
   ];
   const body = form(fields, t("Send"), submit);

@@ -29,6 +29,7 @@ export function showFamily() {
   const nobody = el("li", { className: "hint" }, t("Choose your family, to see here who is safe."));
   /** @type {Conversation[]} */
   let silent = [];
+  let seenAlarms = alarms();
   const askSilent = button(t("Ask those who are silent"), () => toEach(silent, askAfter));
   fill(
     actions,
@@ -37,6 +38,9 @@ export function showFamily() {
     button(t("Tell your family"), () => showCheckIn(), "primary"),
   );
   draw = async () => {
+    // This screen may be left open for hours, and must hide no emergency or alert.
+    if (alarms() > seenAlarms) dialog.close();
+    seenAlarms = alarms();
     if (!dialog.open) return;
     const relatives = await ask("family", {});
     showReach(reach, status().network);
@@ -48,6 +52,10 @@ export function showFamily() {
     askSilent.hidden = silent.length < 2;
   };
   return refreshFamily();
+}
+
+function alarms() {
+  return status().attention.unseen_emergencies + status().alerts.filter((it) => !it.is_read).length;
 }
 
 /** @param {Conversation} conversation */
@@ -69,22 +77,18 @@ function row({ conversation, heard, check_in, need, our_check_in, asked, is_aski
   const item = el(
     "li",
     {},
-    avatar(conversation),
     el(
       "div",
-      {},
-      el(
-        "div",
-        { className: "who" },
-        fill(button("", open, "plain"), el("bdi", {}, nameOf(conversation))),
-        is_asking
-          ? button(t("Answer"), () => showCheckIn(conversation.key), "primary")
-          : mayAsk && button(t("Ask"), () => withConsent(conversation, () => askAfter(conversation))),
-      ),
-      ...(words.length > 0 ? words.map(theirWord) : [el("p", { className: "said" }, icon("clock"), t("No word yet"))]),
-      conversation.is_walk_up && el("p", { className: "hint" }, `${t("Walk-up")} · ${t("This is less private")}`),
-      ...[our_check_in, asked].map((it) => it && ourWord(it)),
+      { className: "who" },
+      avatar(conversation),
+      fill(button("", open, "plain"), el("bdi", {}, nameOf(conversation))),
+      is_asking
+        ? button(t("Answer"), () => showCheckIn(conversation.key), "primary")
+        : mayAsk && button(t("Ask"), () => withConsent(conversation, () => askAfter(conversation))),
     ),
+    ...(words.length > 0 ? words.map(theirWord) : [el("p", { className: "said" }, icon("clock"), t("No word yet"))]),
+    conversation.is_walk_up && el("p", { className: "hint" }, `${t("Walk-up")} · ${t("This is less private")}`),
+    ...[our_check_in, asked].map((it) => it && ourWord(it)),
   );
   item.dataset.key = `${conversation.key} ${conversation.consent}`;
   return item;
