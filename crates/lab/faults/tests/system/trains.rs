@@ -52,12 +52,14 @@ fn they_take_less_air_and_come_within_a_turn_of_when_they_would_have() {
 #[test]
 fn a_train_that_is_longer_than_its_texts_is_not_sent() {
     let mut padder = Offers(|train| train.iter_mut().for_each(|train| train.sealed = vec![0; 1500].into()));
-    let trains = |tap: &mut dyn Tap| {
-        let outcome = chat_in_texts_of(5).play_through(tap, HOUR_S, &["unshown=0", "unsettled=0"]);
-        outcome.summary.counts.get("trains").copied().unwrap_or(0)
+    let play = |tap: &mut dyn Tap| {
+        let summary = chat_in_texts_of(5).play_through(tap, HOUR_S, &["unshown=0", "unsettled=0"]).summary;
+        (summary.counts.get("trains").copied().unwrap_or(0), summary.air_bytes.values().sum::<u64>())
     };
-    assert_eq!(trains(&mut padder), 0);
-    assert!(trains(&mut ()) > 0);
+    let [(trains, padded), (_, apart)] = [play(&mut padder), play(&mut Offers(|train| *train = None))];
+    assert_eq!(trains, 0);
+    assert!(padded < apart + 200, "{padded} B against {apart} B");
+    assert!(play(&mut ()).0 > 0);
 }
 
 #[test]
