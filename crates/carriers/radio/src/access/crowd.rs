@@ -18,6 +18,8 @@ const JAM: u32 = 8;
 const FORGETS_FRAMES: u32 = 2;
 /// A member's own miss stands for so many, as some modems report no other.
 const MISS_WEIGHT: u32 = 2;
+/// After so many, mail for a dead addressee has gone another way. So more are a jam, though nobody else is heard.
+const LONE_MISSES: u32 = 14;
 /// One who waits behind the first so many turns finds a crowd, and behind the second that it is still there.
 const BEGINS_BEHIND: u32 = 12;
 const LASTS_BEHIND: u32 = 4;
@@ -41,6 +43,8 @@ pub struct Crowd {
     is_unanswered: bool,
     /// Another member's urgent turn has been heard since this one's last miss.
     has_rival: bool,
+    /// Its misses while it had urgent mail, since it last heard any answer.
+    urgent_misses: u32,
     /// The last few members whose urgent turns were heard, and when.
     witnesses: VecDeque<(Member, Instant)>,
     /// The last frame said that there is one.
@@ -66,6 +70,7 @@ impl Crowd {
             jammed_until,
             is_unanswered,
             has_rival,
+            urgent_misses: 0,
             witnesses: VecDeque::new(),
             was_just_told,
         }
@@ -76,9 +81,11 @@ impl Crowd {
         self.was_just_told = frame.is_crowded;
         if matches!(frame.body, Body::Ack { .. } | Body::Cts { .. }) {
             self.spoiled.0 = self.spoiled.0.saturating_sub(1);
+            self.urgent_misses = 0;
         }
         let Some(urgent) = self.lanes.get_mut(lane as usize) else { return };
-        if frame.is_crowded {
+        // A request may be a replay, or for a dead addressee, so only its grant counts.
+        if frame.is_crowded && !matches!(frame.body, Body::Rts { .. }) {
             urgent.crowded_until = now + self.holds_for;
             self.is_unanswered |= urgent.passed_by.is_some();
         }
@@ -120,10 +127,13 @@ impl Crowd {
 
     /// A poll has had no answer. With no rival about, its addressee is likelier dead than jammed.
     pub fn count_miss(&mut self, now: Instant, may_be_deafened: bool) {
-        if may_be_deafened && self.is_unanswered {
+        self.urgent_misses += u32::from(self.lanes.iter().any(|it| it.passed_by.is_some()));
+        if may_be_deafened && (self.is_unanswered || self.urgent_misses > LONE_MISSES) {
             self.jammed_until = now + self.holds_for;
         }
-        if std::mem::take(&mut self.has_rival) || may_be_deafened {
+        // Most jams let some frame of a near member through.
+        let has_witness = self.witnesses.front().is_some_and(|&(_, at)| now - at < self.holds_for);
+        if std::mem::take(&mut self.has_rival) || may_be_deafened && has_witness {
             // Own tries can be far apart even in a jam, so they are forgotten only where a needless round costs most.
             if self.doubt > 1 {
                 self.forget(now);
@@ -177,8 +187,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it takes rounds alone")]
-    fn known_issue_a_dead_addressee_is_no_crowd() {
+    fn a_dead_addressee_is_no_crowd() {
         assert!(!finds_one(700, |crowd, now| crowd.count_miss(now, true)), "it takes rounds alone");
     }
 }

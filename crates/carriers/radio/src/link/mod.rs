@@ -1,5 +1,6 @@
 //! Custody transfer between two neighbours, by selective repeat, and what each knows of the other.
 
+pub mod grants;
 pub mod guesses;
 pub mod inbound;
 pub mod neighbour;

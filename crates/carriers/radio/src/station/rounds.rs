@@ -48,6 +48,7 @@ impl Station {
             }
             Body::Cts { granted, .. } => {
                 granted.lane.is_urgent()
+                    && granted.eighths > 1
                     && (rounds.crowd.was_just_told || rounds.crowd.is_found(now, granted.lane))
             }
             _ => false,

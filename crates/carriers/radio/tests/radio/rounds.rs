@@ -3,7 +3,9 @@
 use std::f64::consts::TAU;
 
 use bytes::Bytes;
-use harbor_bundle::{BundleId, Kind};
+use harbor_bundle::{Bundle, BundleId, Kind};
+use harbor_carrier::ContactState::Suspect;
+use harbor_physics::Transmission;
 use harbor_region::ModemKind;
 
 use crate::rig::{MODEMS, Rig, region, secs};
@@ -139,15 +141,24 @@ fn is_heard_through(mut rig: Rig, frame: &Bytes, kind: Kind) -> bool {
 }
 
 #[test]
-fn a_request_that_is_replayed_more_than_once_a_lap_shuts_out_no_emergency_where_all_hear_each_other() {
+fn a_request_that_is_replayed_more_than_once_a_lap_shuts_out_no_emergency() {
+    let replays = [(Kind::Emergency, 0), (Kind::Emergency, 10), (Kind::Normal, 0)];
     for modem in [ModemKind::Sx1262, ModemKind::MeshCore] {
-        let mut rig = all_in_earshot(modem);
-        let before = rig.frames.len();
-        (0..30).for_each(|_| _ = rig.send(2, 0, Kind::Emergency, 60));
-        rig.finish(secs(300));
-        let request = rig.frames[before].frame.clone();
-        rig.run(secs(100));
-        assert!(is_heard_through(rig, &request, Kind::Emergency), "{modem:?}");
+        for (kind, age_s) in replays {
+            for mut rig in [all_in_earshot(modem), town(152, modem, 1)] {
+                rig.run(secs(200));
+                let before = rig.frames.len();
+                for _ in 0..30 {
+                    let bundle = Bundle { age: secs(age_s), ..rig.bundle(0, kind, 60) };
+                    rig.submit(2, bundle);
+                }
+                rig.finish(secs(300));
+                let is_request = |it: &&Transmission| it.sender == 2 && it.frame.len() < 12;
+                let request = rig.frames[before..].iter().find(is_request).unwrap().frame.clone();
+                rig.run(secs(100));
+                assert!(is_heard_through(rig, &request, Kind::Emergency), "{modem:?}, {kind:?}");
+            }
+        }
     }
 }
 
@@ -164,4 +175,22 @@ fn known_issue_steady_noise_shuts_out_no_text_among_hidden_members() {
     let mut rig = town(152, ModemKind::Sx1262, 1);
     rig.garbles = |_, frame| frame == NOISE;
     assert!(is_heard_through(rig, &Bytes::from_static(NOISE), Kind::Normal), "a text never left");
+}
+
+#[test]
+fn an_emergency_for_a_dead_hub_waits_for_no_lap_and_nor_does_its_second_way() {
+    for (modem, house) in MODEMS.into_iter().flat_map(|it| [(it, 2), (it, 41), (it, 80)]) {
+        let mut rig = town(102, modem, house as u64);
+        rig.run(secs(200));
+        rig.kill(0);
+        let before = rig.frames.len();
+        rig.send(house, 0, Kind::Emergency, 60);
+        assert!(rig.run_until(secs(600), |rig| rig.hosts[house].found(0, Suspect).is_some()));
+        rig.hosts[house].queues.held.clear();
+        let id = rig.send(house, 1, Kind::Emergency, 60);
+        assert!(rig.run_until(secs(600), |rig| rig.wait_of(id).is_some()));
+        // Twelve misses take most of this.
+        let took = rig.now - rig.frames[before].start;
+        assert!(took < secs(if modem == ModemKind::RNode { 40 } else { 15 }), "{took:?} on {modem:?}");
+    }
 }
