@@ -1,6 +1,8 @@
 //! `harbor region`: from a list of sites to the folders that its nodes run from.
 
 mod convert;
+mod signing;
+mod treaty;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,7 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail};
 use harbor_region::input::quoted;
-use harbor_region::{Holder, Plan, Region, Role, Survey};
+use harbor_region::{Region, Survey};
 use harbor_setup::{Audit, Deployment, Overruled, RegionFile, Replaced, Replacement, SignOptions, audit};
 
 pub use self::convert::{kilometres, write_new};
@@ -60,16 +62,13 @@ enum Command {
     Sign {
         #[command(flatten)]
         paths: Paths,
-        /// Sign even though no link or channel reaches some nodes
-        #[arg(long)]
-        allow_unreachable: bool,
-        /// Sign even though links, channels or members changed places
-        #[arg(long)]
-        renumber: bool,
-        /// A node that you yourself have renewed or reinstated in a plan that you copied in; may be repeated
-        #[arg(long, value_name = "NODE")]
-        keep: Vec<String>,
+        #[command(flatten)]
+        leave: signing::Leave,
     },
+    /// Sign a treaty with other counties, so that you carry each other's mail, or bring one up to date
+    Treaty(treaty::TreatyArgs),
+    /// End the treaty with a county
+    EndTreaty(treaty::EndArgs),
     /// List a dispatch desk in the region file, or give a listed one a new card
     Desk {
         /// The region file
@@ -136,7 +135,7 @@ struct Paths {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let least_serial = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let least_serial = least_serial();
     match args.command {
         Command::Import(args) => convert::import(args)?,
         Command::Export(args) => convert::export(args)?,
@@ -168,27 +167,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let made = Deployment::create(&paths.folder)?.make_keys(&region, &renew)?;
             say!("New node keys: {made}. Keep {} private, and back it up.", paths.folder.display())?;
         }
-        Command::Sign { paths, allow_unreachable, renumber, keep } => {
-            let survey = Survey::load(&paths.region)?;
-            let (mut audit, deployment) = (audit(&survey), Deployment::open(&paths.folder));
-            if let Some(running) = deployment.as_ref().ok().and_then(Deployment::latest) {
-                audit.allow_for(&running.region, &survey);
-            }
-            if !audit.weak_spots.is_empty() {
-                warn("there are single points of failure, which `harbor region validate` lists");
-            }
-            look_over(&audit, allow_unreachable)?;
-            let (mut deployment, Survey { region, revoked, premises, .. }) = (deployment?, survey);
-            RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
-            deployment.vouch_for(&region, &keep)?;
-            deployment.revoke(revoked);
-            deployment.number_revocations(premises.iter().map(|site| site.revocation));
-            let before = deployment.latest().cloned();
-            let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
-            say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
-            before.iter().zip(deployment.latest()).for_each(|(old, new)| tell_of_keys(old, new));
-            warn_of_branch(deployment.stranded_plan());
+        Command::Sign { paths, leave } => {
+            signing::sign(&paths, Deployment::open(&paths.folder), None, &leave)?
         }
+        Command::Treaty(args) => treaty::treat(args)?,
+        Command::EndTreaty(args) => treaty::end(args)?,
         Command::Desk { region, name, card } => {
             let (_, card) = harbor_desktop::parse_card(&card, None)?;
             let mut file = RegionFile::open(&region)?;
@@ -256,26 +239,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// A slip, such as an older copy of the region file, should show before the plan is published.
-fn tell_of_keys(old: &Plan, new: &Plan) {
-    let names =
-        |holders: Vec<Holder>| holders.iter().map(Holder::to_string).reduce(|all, next| all + ", " + &next);
-    let (void, absent): (_, Vec<_>) = old.trusted_beyond(new).partition(|holder| new.voids(holder));
-    if let Some(names) = names(new.trusted_beyond(old).filter(|it| it.role != Role::Node).collect()) {
-        complain(format_args!("Unlike the plan before, it trusts the key that is now listed for {names}."));
-    }
-    if let Some(names) = names(void) {
-        complain(format_args!("It voids for good the key that the plan before had for {names}."));
-    }
-    // `revoke` goes by the names in the file, where this one is gone or has another key.
-    for holder in absent {
-        let list = if holder.role == Role::Desk { "revoked_desks" } else { "revoked_alerters" };
-        warn(format_args!(
-            "it leaves out the key that the plan before had for {holder}. If that is a slip, sign a file that has it. \
-             To void it for good, add \"{}\" to {list} at the top of the region file",
-            hex::encode(holder.key)
-        ));
-    }
+fn least_serial() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 fn warn_of_branch(stranded_plan: Option<u64>) {

@@ -286,12 +286,13 @@ impl Daemon {
             }
             Event::Overview(reply) => {
                 let (Setup { plan, keepsake, .. }, heard) = (&self.setup, self.node.heard(self.uptime.now()));
-                let (plan_serial, held_serial) =
-                    (plan.serial, self.node.status(self.uptime.now()).bulletins.newest_plan);
+                let status = self.node.status(self.uptime.now());
+                let (plan_serial, held_serial) = (plan.serial, status.bulletins.newest_plan);
                 let _ = reply.send(Overview {
                     plan_serial,
                     held_serial,
                     signed_plan: Some(keepsake.signed.clone()),
+                    borders: status.borders.iter().map(|border| (border.county, border.state)).collect(),
                     heard,
                 });
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_health::{Battery, Record};
+use harbor_region::Plan;
 
 use crate::Status;
 
@@ -18,13 +19,14 @@ pub struct Machine {
     pub hindrance: u8,
 }
 
-pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime: Duration) -> Record {
+pub(crate) fn record(status: &Status, machine: Machine, plan: &Plan, uptime: Duration) -> Record {
     let release =
         [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+    let row = |code| plan.region.counties().iter().position(|county| county.code == code);
     let quota_percent = 100 * status.store.live_bytes / status.store.quota_bytes.max(1);
     Record {
         release: release.map(|part| part.parse().unwrap_or(u8::MAX)),
-        plan: plan_serial as u32,
+        plan: plan.serial as u32,
         troubles: machine.troubles,
         emergencies: status.waiting[0],
         waiting: status.waiting.iter().sum(),
@@ -33,7 +35,9 @@ pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime
         battery: machine.battery,
         uptime,
         hindrance: machine.hindrance,
-        backlogs: Default::default(),
+        backlogs: Record::largest_backlogs(
+            status.borders.iter().filter_map(|it| Some((row(it.county)?, it.waiting))),
+        ),
         links_down: Record::link_bits(status.links.iter().map(|link| !link.up)),
     }
 }

@@ -354,7 +354,7 @@ impl<D: Disk> Stack<D> {
 
     fn publish_health(&mut self, now: Instant) {
         let record =
-            health::record(&self.own_status(now), self.machine, self.config.plan.serial, now - self.opened);
+            health::record(&self.own_status(now), self.machine, &self.config.plan, now - self.opened);
         self.board.get_mut().publish(now, record);
     }
 

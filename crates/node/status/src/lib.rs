@@ -8,5 +8,6 @@
 pub mod overview;
 mod report;
 
+pub use harbor_node::BorderState;
 pub use harbor_node::Stuck;
-pub use report::{ModemReport, Problem, Report, fetch_report, printable};
+pub use report::{ModemReport, Problem, Report, border_words, fetch_report, printable};

@@ -11,7 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use harbor_health::Heard;
-use harbor_region::{NodeKeys, Plan, PublicKey, Succession};
+use harbor_node::BorderState;
+use harbor_region::{CountyCode, NodeKeys, Plan, PublicKey, Succession};
 use serde::{Deserialize, Serialize};
 use snow::Builder;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -41,6 +42,7 @@ pub struct Overview {
     /// It is sent only if it is newer than the asker's, who must check its signature.
     pub signed_plan: Option<Bytes>,
     pub heard: Vec<Heard>,
+    pub borders: Vec<(CountyCode, BorderState)>,
 }
 
 /// What an asker gets.
@@ -103,6 +105,7 @@ pub async fn answer(
         let (mut overview, plan) = overview.await?;
         let trusts_asker = is_trusted(&plan, &key, handovers);
         overview.heard.retain(|_| trusts_asker);
+        overview.borders.retain(|_| trusts_asker);
         overview.signed_plan.take_if(|_| overview.plan_serial <= u64::from_be_bytes(*serial));
 
         let (mut answer, mut message) = (Vec::new(), vec![0; LARGEST_MESSAGE_BYTES]);
@@ -185,6 +188,7 @@ mod tests {
         let whole = Overview {
             plan_serial: 5,
             held_serial: Some(6),
+            borders: Vec::new(),
             signed_plan: Some(vec![7; 200_000].into()),
             heard: Vec::new(),
         };
@@ -225,8 +229,13 @@ mod tests {
         let (age, overdue_after, record) = Default::default();
         let heard =
             vec![Heard { node: NodeId(0), age, overdue_after, by_radio: false, is_far: false, record }];
-        let whole =
-            Overview { plan_serial: 5, held_serial: Some(6), signed_plan: Some(vec![7].into()), heard };
+        let whole = Overview {
+            plan_serial: 5,
+            held_serial: Some(6),
+            borders: Vec::new(),
+            signed_plan: Some(vec![7].into()),
+            heard,
+        };
         for (asker, line, is_trusted) in [
             (node.clone(), &plan.succession, true),
             (present.watching_keys(), &plan.succession, true),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use harbor_config::Listen;
+use harbor_node::BorderState;
 use harbor_stack::{HealthStatus, LinkStatus, Status};
 use indicatif::{BinaryBytes, HumanDuration};
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,15 @@ impl Display for Report {
         for link in &node.links {
             writeln!(out, "  {:<8} {} to {}", state(link), printable(&link.name), printable(&link.peer))?;
         }
+        for border in &node.borders {
+            writeln!(
+                out,
+                "Border with {}: {}, {} waiting here",
+                printable(&border.name),
+                border_words(border.state),
+                border.waiting
+            )?;
+        }
         let HealthStatus { heard, overdue, .. } = node.health;
         writeln!(out, "\nHealth: {heard} nodes heard of, {overdue} of them overdue")?;
         writeln!(out, "\nModems: {}", self.modems.len())?;
@@ -135,6 +145,14 @@ impl Display for Report {
 
 fn span(seconds: f64) -> HumanDuration {
     HumanDuration(Duration::try_from_secs_f64(seconds).unwrap_or_default())
+}
+
+pub fn border_words(state: BorderState) -> &'static str {
+    match state {
+        BorderState::Down => "down",
+        BorderState::Radio => "open by radio",
+        BorderState::Ip => "open by link",
+    }
 }
 
 fn state(link: &LinkStatus) -> &'static str {

@@ -19,6 +19,8 @@ const MAP_NOTE: &str = "Each node and link as it was last reported. A channel ha
 const NODES_NOTE: &str = "Every figure in a row is as old as its report. A late node has missed a turn on the air, and an \
     overdue one three. Old news has come over several radio hops, which can take hours. A count of over 16 that came by \
     radio is within 4%.";
+const BORDERS_NOTE: &str =
+    "The bundles that wait to cross each border, or have no way to that county, as the nodes last reported.";
 const ATTENTION_NOTE: &str = "The most urgent first. A name leads to its node on the map.";
 
 /// `is_lost` if the gateway has stopped answering.
@@ -42,6 +44,7 @@ pub fn draw(survey: &Survey, is_lost: bool) -> String {
             ("Emergencies waiting", words::count(records().map(|record| record.emergencies).sum())),
         ]))
         div.attention { (attention(survey, &scene)) }
+        @if !survey.borders.is_empty() { (card("Borders", BORDERS_NOTE, borders(survey))) }
         (card("Map", MAP_NOTE, scene.draw()))
         (card("Nodes", NODES_NOTE, node_table(&scene, &HEADINGS, survey.nodes.iter().map(row))))
     };
@@ -95,6 +98,23 @@ fn attention(survey: &Survey, scene: &Scene) -> Markup {
         @if !worried.is_empty() { (node_table(scene, &["State", "Why"], worried.iter().map(row))) }
     };
     html! { @if !body.0.is_empty() { (card("Needs attention", ATTENTION_NOTE, body)) } }
+}
+
+fn borders(survey: &Survey) -> Markup {
+    html! {
+        table {
+            thead { tr { @for heading in ["County", "State", "Waiting"] { th scope="col" { (heading) } } } }
+            tbody {
+                @for border in &survey.borders {
+                    tr {
+                        th scope="row" { (border.county) }
+                        td { span.bad[border.is_down()] { (border.state_words()) } }
+                        td { (words::count(border.waiting)) }
+                    }
+                }
+            }
+        }
+    }
 }
 
 fn state(sighting: &Sighting) -> Markup {

@@ -1,5 +1,6 @@
 //! What the gateways' answers say of each node and link of the plan.
 
+mod borders;
 mod rollout;
 mod sighting;
 mod wiring;
@@ -14,6 +15,7 @@ use harbor_health::Heard;
 use harbor_region::{LinkId, NodeId, NodeKind, Plan};
 use harbor_status::printable;
 
+use self::borders::Border;
 use self::rollout::Rollout;
 use self::sighting::LONGEST_JOURNEY;
 pub(crate) use self::sighting::{Sighting, State};
@@ -33,6 +35,7 @@ pub struct Survey<'a> {
     pub(crate) nodes: Vec<Sighting>,
     pub(crate) cut_links: BTreeSet<LinkId>,
     pub(crate) rollout: Rollout,
+    pub(crate) borders: Vec<Border<'a>>,
     /// The source has run for so short a time that first reports may still be on their way.
     is_young: bool,
 }
@@ -72,7 +75,8 @@ impl<'a> Survey<'a> {
         });
         let since = answers.first().map_or(Duration::ZERO, |answer| answer.at.elapsed());
         let source = source.map(|node| &*region.node(node).name);
-        Self { plan, source, since, nodes, cut_links, rollout, is_young }
+        let borders = Border::all(plan, earlier, answers, &nodes);
+        Self { borders, plan, source, since, nodes, cut_links, rollout, is_young }
     }
 
     pub(crate) fn count(&self, state: State) -> u64 {
@@ -97,7 +101,11 @@ impl<'a> Survey<'a> {
     /// Old news is all that a sound network gives of its far nodes, and at first it gives none.
     pub(crate) fn mood(&self) -> Mood {
         let is_wrong = |it: &Sighting| it.state < State::Unheard || it.has_stuck_emergency();
-        if self.nodes.iter().any(is_wrong) || self.worried() > 0 || !self.cut_links.is_empty() {
+        if self.nodes.iter().any(is_wrong)
+            || self.worried() > 0
+            || !self.cut_links.is_empty()
+            || self.borders.iter().any(Border::is_down)
+        {
             return Mood::Bad;
         }
         match self.count(State::Unheard) {
@@ -124,6 +132,7 @@ impl<'a> Survey<'a> {
             told(self.rollout.still_trusted.len() as u64, "revoked node", "still trusted"),
             told(self.worried(), "node", "in trouble"),
             told(self.cut_links.len() as u64, "link", "down"),
+            told(self.borders.iter().filter(|it| it.is_down()).count() as u64, "border", "down"),
         ];
         let remarks = [
             told(self.count(State::Old), "node", "known only by old news"),
@@ -200,6 +209,15 @@ impl fmt::Display for Survey<'_> {
         }
         for link in &self.cut_links {
             writeln!(out, "link {} is down", printable(&self.plan.region.links[link.index()].name))?;
+        }
+        for border in &self.borders {
+            writeln!(
+                out,
+                "border with {}: {}, {} waiting",
+                printable(border.county),
+                border.state_words(),
+                border.waiting
+            )?;
         }
         self.revoked().try_for_each(|name| writeln!(out, "{:<width$} revoked", printable(name)))
     }

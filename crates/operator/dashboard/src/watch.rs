@@ -48,6 +48,7 @@ pub(crate) struct Answer {
     pub key: PublicKey,
     pub heard: Vec<Heard>,
     pub held_serial: Option<u64>,
+    pub borders: Vec<(harbor_region::CountyCode, harbor_status::BorderState)>,
     pub at: Instant,
 }
 
@@ -154,6 +155,7 @@ impl Watch {
                             key,
                             heard,
                             held_serial: overview.held_serial,
+                            borders: overview.borders,
                             at: Instant::now(),
                         });
                     } else {

@@ -143,6 +143,7 @@ impl Courier {
                 Overview {
                     plan_serial: plan.serial,
                     held_serial: None,
+                    borders: Vec::new(),
                     signed_plan: Some(keepsake.signed),
                     heard: Vec::new(),
                 },

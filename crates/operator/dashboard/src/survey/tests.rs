@@ -41,7 +41,14 @@ fn answer(plan: &Plan, from: u32, reports: [(u64, u64); 5]) -> Answer {
         record: Record { plan: plan.serial as u32, links_down, ..Record::default() }.encode().into(),
     });
     let key = *plan.key(NodeId(from)).expect("every node has a key");
-    Answer { address: String::new(), key, heard: heard.collect(), held_serial: None, at: Instant::now() }
+    Answer {
+        address: String::new(),
+        key,
+        heard: heard.collect(),
+        held_serial: None,
+        borders: Vec::new(),
+        at: Instant::now(),
+    }
 }
 
 /// In the plan's order.
@@ -224,4 +231,28 @@ fn a_key_is_not_called_revoked_while_a_node_trusts_it() {
 
     hall.heard[1] = taken.heard[1].clone();
     assert!(said(&hall).ends_with("farm revoked\n") && !said(&hall).contains("trust"), "{}", said(&hall));
+}
+
+#[test]
+fn a_border_shows_its_state_and_backlog_and_no_guest_is_missed() {
+    let counties = ["bay", "bay", "hill", "bay", "bay"].map(String::from);
+    let operator = |part| harbor_region::OperatorKey::new([part as u8; 32]);
+    let division = harbor_region::Division::new(plan().region, &counties, 1, operator);
+    let (plan, hill) = (&division.parts[0].plan, division.parts[1].code().expect("it has treaties"));
+    for (state, line, is_well) in [
+        (harbor_status::BorderState::Ip, "border with hill: open by link, 12 waiting", true),
+        (harbor_status::BorderState::Down, "border with hill: down, 12 waiting", false),
+    ] {
+        let mut hall = Answer { borders: vec![(hill, state)], ..answer(plan, 0, [(0, 0); 5]) };
+        hall.heard.pop();
+        for (heard, count) in hall.heard.iter_mut().zip([5, 7]) {
+            heard.record =
+                Record { backlogs: Record::largest_backlogs([(0, count)].into_iter()), ..Record::default() }
+                    .encode()
+                    .into();
+        }
+        let survey = Survey::of(plan, &[], &[hall]);
+        assert!(survey.to_string().contains(line) && survey.is_well() == is_well, "{survey}");
+        assert!(crate::page::draw(&survey, false).contains("<th scope=\"row\">hill</th>"));
+    }
 }

@@ -39,8 +39,13 @@ impl Theft {
                 record: Record { plan: serial, ..Record::default() }.encode().into(),
             };
             let signed_plan = Some(plans[serial as usize - 1].clone().into());
-            let said =
-                Overview { plan_serial: serial.into(), held_serial: None, signed_plan, heard: vec![own] };
+            let said = Overview {
+                plan_serial: serial.into(),
+                held_serial: None,
+                borders: Vec::new(),
+                signed_plan,
+                heard: vec![own],
+            };
             let plan = std::sync::Arc::new(Plan::open(&plans[serial as usize - 1], &operator.id())?);
             tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {
