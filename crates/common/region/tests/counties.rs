@@ -62,3 +62,13 @@ fn a_signed_plan_whose_guest_has_no_place_is_refused() {
     plan.region.treaties.as_mut().unwrap().guests[0].node = NodeId(3);
     assert_eq!(Plan::open(&operator.sign(&plan), &operator.id()).err(), Some(PlanError::Malformed));
 }
+
+#[test]
+fn a_version_5_plan_opens_with_its_treaty() {
+    let signed = include_bytes!("version-5-treaty.plan");
+    let plan = Plan::open(signed, &harbor_region::OperatorId::claimed_by(signed).unwrap()).unwrap();
+    let ([hill], [depot]) = (plan.region.counties(), plan.region.guests()) else { panic!("one of each") };
+    assert_eq!((&*hill.name, hill.sketch.ties.len()), ("hill", 1));
+    assert_eq!((depot.node, depot.name), (NodeId(2), NodeId(0).in_county(hill.code)));
+    assert_eq!(plan.region.refuge_of(NodeId(0)), [NodeId(1).in_county(hill.code)]);
+}
