@@ -1,8 +1,11 @@
 //! `harbor sim`: plays a scenario in virtual time.
 
 use std::fs::File;
+use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -14,6 +17,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::modem_args::{ModemArgs, one_of};
 use crate::output::{say, warn};
+use crate::run::INTERRUPTED;
+
+/// Where no terminal shows the bar, progress is a line this often.
+const LINE_EVERY: Duration = Duration::from_secs(30);
+
+static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,10 +57,15 @@ pub struct Args {
     /// Write each frame on this channel to trace.jsonl in the output folder
     #[arg(long, value_name = "NAME")]
     trace_channel: Option<String>,
+    /// How many threads share a large region, by default one for each core. It changes no history
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
 }
 
 struct Watcher<'a> {
     bar: ProgressBar,
+    last_line: Instant,
+    is_hidden: bool,
     until: Option<Duration>,
     trace: Option<ChannelTrace<'a, File>>,
 }
@@ -63,8 +77,19 @@ impl Tap for Watcher<'_> {
         self.bar.set_message("making the residents' apps");
     }
 
+    fn goes_on(&mut self, at: Duration) -> bool {
+        if at.as_secs() != self.bar.position() {
+            self.bar.set_position(at.as_secs());
+        }
+        if self.is_hidden && self.last_line.elapsed() >= LINE_EVERY {
+            let (end_s, state) = (self.bar.length().unwrap_or(0), self.bar.message());
+            let _ = writeln!(std::io::stderr(), "{}/{end_s} s, {state}", at.as_secs());
+            self.last_line = Instant::now();
+        }
+        !IS_INTERRUPTED.load(Ordering::Relaxed)
+    }
+
     fn progress(&mut self, progress: Progress) {
-        self.bar.set_position(progress.at.as_secs());
         self.bar.set_message(format!("{} messages to go", progress.unsettled));
     }
 
@@ -90,6 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         modem_jitter: Duration::from_millis(args.modem_jitter_ms.into()),
         doubled: args.double,
         until: args.until_s.map(|until_s| Duration::from_secs(until_s.into())),
+        threads: args.threads.map_or_else(rayon::current_num_threads, usize::from),
         ..Options::default()
     };
     let trace = args.trace_channel.map(|name| open_trace(&scenario.region, &name, &args.out)).transpose()?;
@@ -97,14 +123,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let bar = ProgressBar::new(0).with_style(style).with_message("reading the timeline");
     bar.enable_steady_tick(Duration::from_millis(500));
 
-    let mut watcher = Watcher { bar, until: options.until, trace };
+    // The first signal ends the run in good order, and a second at once.
+    ctrlc::set_handler(|| {
+        if IS_INTERRUPTED.swap(true, Ordering::Relaxed) {
+            std::process::exit(INTERRUPTED.into());
+        }
+    })?;
+    let mut watcher =
+        Watcher { is_hidden: bar.is_hidden(), bar, last_line: began, until: options.until, trace };
     let played = play_to_folder(&scenario, &options, &mut watcher, &args.out);
     watcher.bar.finish_and_clear();
     let ended_s = played?.ended_s;
     watcher.trace.map(ChannelTrace::finish).transpose().context("can't write the trace")?;
     let (took_s, out) = (began.elapsed().as_secs_f64(), args.out.display());
-    say!("Played {ended_s:.0} s in {took_s:.1} s. The history and summary are in {out}.")?;
-    Ok(ExitCode::SUCCESS)
+    let was_stopped = IS_INTERRUPTED.load(Ordering::Relaxed);
+    let verb = if was_stopped { "Stopped after" } else { "Played" };
+    say!("{verb} {ended_s:.0} s in {took_s:.1} s. The history and summary are in {out}.")?;
+    Ok(if was_stopped { ExitCode::from(INTERRUPTED) } else { ExitCode::SUCCESS })
 }
 
 /// A run hops among hundreds of nodes' memory, and huge pages save a quarter of its time. glibc

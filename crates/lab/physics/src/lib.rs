@@ -13,7 +13,7 @@ mod medium;
 mod profile;
 mod wire;
 
-pub use air::{Air, AirEvent, Carrier};
+pub use air::{Air, AirEvent, Carrier, Launch};
 pub use cables::{Cables, Toward};
 pub use ether::Ether;
 pub use medium::{AirTotals, Medium, ModemTotals, Signal, Transmission};

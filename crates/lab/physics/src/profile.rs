@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_modem::{Delay, Spec, Timing};
-use harbor_region::{Channel, ModemKind};
+use harbor_region::{Channel, ModemKind, Region};
 use rand::{Rng, RngExt};
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +52,16 @@ impl Profile {
         let spec = Spec::of(channel);
         let enforces_duty = channel.radio.modem.is_none_or(|kind| kind == ModemKind::Ideal);
         Self { spec, timing: spec.timing, needs_preamble: spec.kind.is_lora(), enforces_duty }
+    }
+
+    /// For how long a frame changes nothing at any other modem, which is until it is sensed. `None` if it can spoil
+    /// one that ends sooner, as a hidden member's can.
+    pub fn slack(&self, region: &Region, channel: &Channel) -> Option<Duration> {
+        let Timing { sense, key_up, .. } = self.timing;
+        // A modem that has not sensed a frame starts its own within a sensing time and a key-up of it.
+        let is_known_in_time = 2 * sense + key_up.most(self.spec.most_bytes) < self.spec.airtime(1);
+        let hears_all = |&a: &_| channel.members.iter().all(|&b| a == b || region.in_range(channel, a, b));
+        (is_known_in_time && channel.members.iter().all(hears_all)).then_some(sense)
     }
 
     /// Makes the modem slower than its nodes believe.

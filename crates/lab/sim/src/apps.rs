@@ -6,7 +6,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_region::NodeId;
-use harbor_town::{Error, Note, Town, UserAction};
+use harbor_town::{Error, Town, UserAction};
 
 use crate::agenda::earlier;
 use crate::{Tap, ZERO};
@@ -21,7 +21,7 @@ pub(crate) fn unix_time(now: Instant) -> Instant {
 }
 
 pub(crate) struct Apps {
-    town: Town,
+    pub town: Town,
     to_nodes: VecDeque<(Instant, NodeId, Packet<ToNode>)>,
     to_apps: VecDeque<(Instant, Packet<ToApp>)>,
     /// When the town next wants driving.
@@ -71,14 +71,6 @@ impl Apps {
         let due = self.town.deadline().map(|due| Instant::ZERO + (due - unix_time(Instant::ZERO)));
         self.town_due = due.map(|due| due.max(now + HOP));
         Ok(())
-    }
-
-    pub(crate) fn town(&self) -> &Town {
-        &self.town
-    }
-
-    pub(crate) fn poll_note(&mut self) -> Option<Note> {
-        self.town.poll_note()
     }
 
     /// The next packet that has reached a node by `now`.

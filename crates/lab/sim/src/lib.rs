@@ -1,11 +1,14 @@
 //! Plays a scenario in virtual time, on the real node and client code and the real bytes.
 //!
-//! One thread jumps from each deadline to the next, so a seed gives one history. Other threads do
-//! only pure work: making the apps, packing and unpacking bodies, and writing the history.
+//! Time jumps from each deadline to the next. A large region is cut into shards, which threads play side by side. The
+//! cuts don't depend on the threads, so a seed gives one history.
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `world` | The loop, which joins the parts below; under it, the timeline's actions |
+//! | `setup`, `partition` | Making the parts, and dealing them out to shards |
+//! | `world` | Taking the shards through time together, and the timeline |
+//! | `crew` | The threads that play them |
+//! | `shard` | The loop, which joins the parts below; under it, the timeline's actions |
 //! | `agenda` | Whose deadline is next |
 //! | `host` | One node's machine: power, disk and clocks |
 //! | `plans` | The plans that nodes take up |
@@ -22,25 +25,32 @@ mod agenda;
 mod apps;
 mod chronicle;
 mod county;
+mod crew;
 mod gates;
 mod host;
 mod links;
+mod partition;
 mod plans;
 mod radios;
+mod setup;
+mod shard;
 mod tap;
 mod trace;
 mod world;
 
 use std::io;
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
-use harbor_scenario::{Event, FileError, HistoryWriter, Scenario, Summary};
+use harbor_scenario::{Event, FileError, HistoryWriter, SUMMARY_FILE, Scenario, Summary};
+use harbor_town::Script;
 
 pub use crate::apps::HOP;
 use crate::chronicle::Chronicle;
+use crate::crew::Crew;
 pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
@@ -67,6 +77,8 @@ pub struct Options {
     pub devices: Devices,
     /// Stops the run at this time, if it has not stopped before.
     pub until: Option<Duration>,
+    /// How many share a large region. That changes no history, but a [`Tap`] sees all only if there is one.
+    pub threads: usize,
 }
 
 impl Default for Options {
@@ -81,6 +93,7 @@ impl Default for Options {
             lost_duty_records: Vec::new(),
             devices: Devices::default(),
             until: None,
+            threads: 1,
         }
     }
 }
@@ -123,6 +136,8 @@ pub fn play_to_folder(
     tap: &mut dyn Tap,
     out: &Path,
 ) -> Result<Summary, Error> {
+    // An earlier run's summary must not pass for this one's, should this one be killed.
+    let _ = std::fs::remove_file(out.join(SUMMARY_FILE));
     let mut history = HistoryWriter::create(out, &scenario.residents)?;
     let summary = std::thread::scope(|scope| {
         let fingerprint = scope.spawn(|| scenario.fingerprint());
@@ -141,9 +156,20 @@ fn play_into(
     tap: &mut dyn Tap,
     record: impl FnMut(Event) -> io::Result<()> + Send,
 ) -> Result<Summary, Error> {
+    let outline = scenario.outline()?;
+    if outline.end.as_secs() > agenda::MOST_DAYS * 86_400 {
+        return Err(Error::TooLong);
+    }
+    tap.begin(&outline);
+    let script = Script::new(scenario.timeline()?);
+    let (partition, shards) = setup::shards(scenario, options)?;
+    let shards = Vec::from_iter(shards.into_iter().map(Mutex::new));
     std::thread::scope(|scope| {
-        let mut chronicle = Chronicle::start(scope, record);
-        let played = World::new(scenario, options, tap).and_then(|world| world.play(&mut chronicle));
+        let (mut chronicle, crew) =
+            (Chronicle::start(scope, record), Crew::start(scope, &shards, options.threads));
+        let until = ZERO + options.until.map_or(outline.end, |until| until.min(outline.end));
+        let played =
+            World::new((scenario, &outline, script), partition, crew, tap).play(until, &mut chronicle);
         chronicle.finish().map_err(Error::Write).and(played)
     })
 }

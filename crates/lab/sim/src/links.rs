@@ -12,13 +12,21 @@ use harbor_region::{Link, LinkId, NodeId};
 use harbor_stream::{Connection, Input, Output, dial_timeout};
 
 use crate::ZERO;
+use crate::shard::Crossing;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Segment {
+pub(crate) enum Segment {
     Dial,
     Answer,
     Data,
     Close,
+}
+
+/// What an end does to the packets that it sends. If the ends are in two shards, the receiver's has those.
+#[derive(Clone)]
+pub(crate) enum Handover {
+    Send { at: Instant, from: End, tag: (Connection, Segment), bytes: Bytes },
+    Abandon(End, Connection),
 }
 
 #[derive(Default)]
@@ -36,6 +44,10 @@ pub(crate) struct TcpLink {
     wire: Wire<(Connection, Segment)>,
     dials: u64,
     dial_timeout: Duration,
+    delay: Duration,
+    /// Another shard plays one of its ends, and must be given the `crossings`.
+    pub is_shared: bool,
+    pub crossings: Vec<(Instant, Crossing)>,
 }
 
 /// A connection's number holds its link's in the low 16 bits.
@@ -57,6 +69,9 @@ impl TcpLink {
             wire,
             dials: 0,
             dial_timeout: dial_timeout(link),
+            delay: link.delay,
+            is_shared: false,
+            crossings: Vec::new(),
         }
     }
 
@@ -95,7 +110,10 @@ impl TcpLink {
             }
             Output::Write { connection, bytes } => {
                 if endpoint.open.contains(&connection) {
-                    self.wire.send(now, end, (connection, Segment::Data), bytes);
+                    self.hand_over(
+                        now,
+                        Handover::Send { at: now, from: end, tag: (connection, Segment::Data), bytes },
+                    );
                 }
             }
             Output::Close { connection } => {
@@ -118,6 +136,21 @@ impl TcpLink {
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
         self.wire.deadline()
+    }
+
+    pub(crate) fn take_over(&mut self, handover: Handover) {
+        match handover {
+            Handover::Send { at, from, tag, bytes } => self.wire.send(at, from, tag, bytes),
+            Handover::Abandon(from, connection) => self.wire.abandon(from, |&(of, _)| of == connection),
+        }
+    }
+
+    fn hand_over(&mut self, now: Instant, handover: Handover) {
+        if self.is_shared {
+            self.crossings.push((now + self.delay, Crossing::Link(self.id, handover)));
+        } else {
+            self.take_over(handover);
+        }
     }
 
     fn end_of(&self, node: NodeId) -> Option<End> {
@@ -154,7 +187,7 @@ impl TcpLink {
     /// Says whether it was open. What a cut holds up is then never sent.
     fn close(&mut self, now: Instant, end: End, connection: Connection) -> bool {
         if !self.wire.is_flowing(now, end) {
-            self.wire.abandon(end, |&(of, _)| of == connection);
+            self.hand_over(now, Handover::Abandon(end, connection));
         }
         self.endpoints[end as usize].open.extract_if(.., |open| *open == connection).count() > 0
     }
@@ -162,7 +195,10 @@ impl TcpLink {
     /// A cut swallows it. The node dials again, and a lost close ends in a reset.
     fn signal(&mut self, now: Instant, from: End, connection: Connection, segment: Segment) {
         if self.wire.is_flowing(now, from) {
-            self.wire.send(now, from, (connection, segment), Bytes::new());
+            self.hand_over(
+                now,
+                Handover::Send { at: now, from, tag: (connection, segment), bytes: Bytes::new() },
+            );
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The plans of a run. Every node runs the same ones, so each is opened and worked out once.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use harbor_region::{OperatorId, Plan};
@@ -20,16 +20,17 @@ impl Edition {
 }
 
 #[derive(Default)]
-pub(crate) struct Editions(Vec<Edition>);
+pub(crate) struct Editions(Mutex<Vec<Edition>>);
 
 impl Editions {
     /// A timeline can't retune a channel, so there are never fallbacks.
-    pub fn of(&mut self, Adoption { signed, .. }: Adoption) -> Edition {
-        if let Some(known) = self.0.iter().find(|known| known.signed == signed) {
+    pub fn of(&self, Adoption { signed, .. }: Adoption) -> Edition {
+        let mut editions = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = editions.iter().find(|known| known.signed == signed) {
             return known.clone();
         }
         let plan = OperatorId::claimed_by(&signed).and_then(|founder| Plan::open(&signed, &founder));
-        self.0.push(Edition::new(signed, Arc::new(plan.expect("a node adopts only a plan that opens"))));
-        self.0[self.0.len() - 1].clone()
+        editions.push(Edition::new(signed, Arc::new(plan.expect("a node adopts only a plan that opens"))));
+        editions[editions.len() - 1].clone()
     }
 }

@@ -1,18 +1,20 @@
 //! One radio channel, as far as its nodes' hosts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_modem::{GateOutput, ModemCommand, ModemEvent};
-use harbor_physics::{AirEvent, AirTotals, Ether, Profile};
-use harbor_region::{ChannelId, NodeId, Region};
+use harbor_physics::{AirEvent, AirTotals, Ether, Launch, Profile, Transmission};
+use harbor_region::{Channel, ChannelId, NodeId, Region};
 use harbor_scenario::StartDisk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::agenda::earlier;
 use crate::gates::Gates;
+use crate::shard::Crossing;
 use crate::{Options, Tap, ZERO};
 
 pub(crate) struct Radios {
@@ -25,14 +27,22 @@ pub(crate) struct Radios {
     duplicate_chance: f64,
     heard: Vec<Bytes>,
     rng: ChaCha8Rng,
+    sense: Duration,
+    /// Of the shards that share a channel, each sees every frame and one records them.
+    records: bool,
+}
+
+pub(crate) fn profile(channel: &Channel, options: &Options) -> Profile {
+    let mut profile = Profile::of(channel);
+    options.doubled.iter().for_each(|&number| profile.double(number));
+    profile.timing.cable.jitter += options.modem_jitter;
+    profile
 }
 
 impl Radios {
     pub(crate) fn new(region: &Region, id: ChannelId, options: &Options, seed: u64) -> Self {
         let channel = &region.channels[id.index()];
-        let mut profile = Profile::of(channel);
-        options.doubled.iter().for_each(|&number| profile.double(number));
-        profile.timing.cable.jitter += options.modem_jitter;
+        let profile = profile(channel, options);
         Self {
             id,
             ether: Ether::new(region, id, profile, seed),
@@ -43,7 +53,25 @@ impl Radios {
             duplicate_chance: 0.0,
             heard: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(!seed),
+            sense: profile.timing.sense,
+            records: true,
         }
+    }
+
+    /// Other shards play some of its members.
+    pub(crate) fn share(&mut self, records: bool) {
+        self.ether.air.report_launches();
+        self.records = records;
+    }
+
+    /// A frame that those must be told of, and by when.
+    pub(crate) fn poll_crossing(&mut self) -> Option<(Instant, Crossing)> {
+        let launch = self.ether.air.poll_launch()?;
+        Some((launch.at + self.sense, Crossing::Channel(self.id, launch)))
+    }
+
+    pub(crate) fn handle_launch(&mut self, launch: Launch) {
+        self.ether.air.handle_launch(launch);
     }
 
     /// Does nothing if the node is no member. `disk` is `None` for a loss of power.
@@ -82,7 +110,12 @@ impl Radios {
     }
 
     /// Plays what is due. Call it at the deadline and after each fault, and then poll.
-    pub(crate) fn drive(&mut self, now: Instant, tap: &mut dyn Tap) {
+    pub(crate) fn drive(
+        &mut self,
+        now: Instant,
+        frames: &mut Vec<(ChannelId, Transmission)>,
+        tap: &mut dyn Tap,
+    ) {
         while let Some(member) = self.gates.due(now) {
             self.serve_gate(now, member);
         }
@@ -97,7 +130,7 @@ impl Radios {
                     }
                     self.serve_gate(now, member);
                 }
-                AirEvent::Ended(sent) => tap.transmitted(self.id, self.members[sent.sender], &sent),
+                AirEvent::Ended(sent) => frames.extend(self.records.then_some((self.id, sent))),
             }
         }
     }

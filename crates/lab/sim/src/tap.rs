@@ -7,7 +7,7 @@ use harbor_bundle::BundleId;
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_physics::Transmission;
 use harbor_region::{ChannelId, LinkId, NodeId};
-use harbor_scenario::{AirLog, MessageId, Outline};
+use harbor_scenario::{MessageId, Outline};
 use harbor_stack::Status;
 use harbor_store::MemoryDisk;
 
@@ -19,11 +19,17 @@ pub struct Progress {
 }
 
 /// Every method does nothing by default. Times count from the scenario's zero, and all that comes
-/// before it is at zero.
+/// before it is at zero. In a large region, what happens at different nodes may be shown some milliseconds out of order.
+/// If [several threads](crate::Options::threads) play it, only `begin`, `goes_on`, `progress`, `status` and `transmitted` come.
 #[allow(unused_variables)]
 pub trait Tap {
     /// The timeline has been read and found sound.
     fn begin(&mut self, outline: &Outline) {}
+
+    /// Is asked at least once in each second in which anything happens. If not, the run ends there, with its record.
+    fn goes_on(&mut self, at: Duration) -> bool {
+        true
+    }
 
     /// Comes a few hundred times in a run, each time after `status` for every running node.
     fn progress(&mut self, progress: Progress) {}
@@ -34,7 +40,7 @@ pub trait Tap {
     /// A node has written these bytes to a connection.
     fn written(&mut self, at: Duration, link: LinkId, from: NodeId, bytes: &mut Bytes) {}
 
-    /// A frame has ended. Its times are on the simulator's clock, which reads [`crate::ZERO`] at zero.
+    /// A frame has ended, up to a second ago. Its times are on the simulator's clock, which reads [`crate::ZERO`] at zero.
     fn transmitted(&mut self, channel: ChannelId, from: NodeId, transmission: &Transmission) {}
 
     /// A modem is about to give its node these frames: at first, the one that it heard.
@@ -64,21 +70,3 @@ pub trait Tap {
 }
 
 impl Tap for () {}
-
-/// Stands between a channel and the run's tap, and logs each frame.
-pub(crate) struct LoggedAir<'a> {
-    pub log: &'a mut AirLog,
-    pub tap: &'a mut dyn Tap,
-}
-
-impl Tap for LoggedAir<'_> {
-    fn transmitted(&mut self, channel: ChannelId, from: NodeId, sent: &Transmission) {
-        let [start_s, end_s] = [sent.start, sent.end].map(|at| (at - crate::ZERO).as_secs_f64());
-        self.log.add(channel, sent.sender, start_s..end_s);
-        self.tap.transmitted(channel, from, sent);
-    }
-
-    fn heard(&mut self, at: Duration, channel: ChannelId, by: NodeId, frames: &mut Vec<Bytes>) {
-        self.tap.heard(at, channel, by, frames);
-    }
-}
