@@ -7,6 +7,7 @@ mod calls;
 mod closed_apps;
 mod crowds;
 mod detours;
+mod evacuees;
 mod fairness;
 mod families;
 mod first_evacuee;

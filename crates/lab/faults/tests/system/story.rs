@@ -29,6 +29,8 @@ pub struct Story {
     pub desks: Vec<ResidentId>,
     pub unattended: Vec<ResidentId>,
     pub takers: Vec<ResidentId>,
+    /// Each node's, if there are several.
+    pub counties: Vec<String>,
     pub steps: Vec<Step>,
 }
 
@@ -60,6 +62,7 @@ impl Story {
             desks: Vec::new(),
             unattended: Vec::new(),
             takers: Vec::new(),
+            counties: Vec::new(),
             steps: Vec::new(),
         }
     }
@@ -125,6 +128,7 @@ impl Story {
         let mut scenario = Scenario::new(self.region, residents, vec![(ANN, BOB)], self.steps);
         scenario.onlookers = self.desks.iter().copied().filter(|desk| !self.takers.contains(desk)).collect();
         (scenario.desks, scenario.unattended) = (self.desks, self.unattended);
+        scenario.counties = self.counties;
         play_within(&scenario, 1, tap, true, limits).0
     }
 }

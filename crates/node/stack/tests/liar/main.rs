@@ -122,6 +122,31 @@ fn a_neighbour_cannot_say_where_our_residents_are() {
 }
 
 #[test]
+fn only_a_residents_own_signature_sends_her_mail_to_a_neighbour() {
+    for (seed, signer, signs_counties) in [(0, BOB, true), (1, LIAR, true), (2, BOB, false)] {
+        let (mut net, mut rng) = (Net::new(seed, true), ChaCha8Rng::seed_from_u64(seed));
+        let [home, shelter] =
+            [(1, BOB), (0, LIAR)].map(|(part, node)| net.division.seen_from(part, NodeId::at(node)));
+        let signed =
+            [home, shelter].map(|node| if signs_counties { node } else { NodeId::numbered(node.number()) });
+        let (key, stamp_ms) = (ResidentKey::of(&app_key(BOB)), 1_u64 << 60);
+        let signature =
+            harbor_bundle::Whereabouts::sign(&app_key(signer), signed[0], signed[1], stamp_ms).signature;
+        let proof = postcard::to_allocvec(&(32_u8, shelter, vec![(key, stamp_ms, signature)]));
+        let roll = postcard::to_allocvec(&(
+            34_u8,
+            shelter,
+            vec![(key.0.first_chunk::<8>().expect("a key"), stamp_ms)],
+        ));
+        for sealed in [roll, proof] {
+            net.mouths[0].send(note(BOB, sealed.expect("it encodes").into()));
+        }
+        net.run(120);
+        assert_eq!(reaches_bob(&mut net, &mut rng), signer != BOB || !signs_counties, "seed {seed}");
+    }
+}
+
+#[test]
 fn no_alert_crosses_a_border_as_news_or_as_a_note() {
     for is_note in [false, true] {
         works_only_from_inside(|net, carrier, _| {

@@ -1,0 +1,103 @@
+//! Residents who flee across county lines. Ann lives in the moors, and Bob on the coast, whose refuge is the hills.
+//!
+//! ```text
+//! coast: 0 --- 1  )))  hills: 2 --- 3  )))  moors: 4 --- 5
+//! ```
+
+use harbor_bundle::Class;
+use harbor_region::NodeId;
+use harbor_scenario::{Action, ResidentId, StartDisk};
+
+use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
+
+const COAST: [NodeId; 2] = [NodeId(0), NodeId(1)];
+
+fn state() -> Story {
+    let mut story = Story::new([5, 0], &[(0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI)], &[&[1, 2], &[3, 4]]);
+    story.counties = ["coast", "coast", "hills", "hills", "moors", "moors"].map(String::from).into();
+    story
+}
+
+fn close(story: &mut Story, at_s: u64, resident: ResidentId) {
+    story.at(at_s, Action::Move { resident, node: None });
+}
+
+#[test]
+fn mail_that_waits_at_home_follows_an_evacuee_from_county_to_county_and_back() {
+    let mut story = state();
+    for (stage, node) in (0..).zip([3, 4, 2, 1, 4, 0]) {
+        close(&mut story, 600 * stage + 10, BOB);
+        story.send(600 * stage + 20, [ANN, BOB], 60);
+        story.send(600 * stage + 20, [CAI, BOB], 60);
+        story.go(600 * stage + 300, BOB, node);
+        story.send(600 * stage + 310, [BOB, ANN], 60);
+    }
+    story.play(2 * HOUR_S, &["unshown=0", "unsettled=0", "all_p100_s=400"]);
+}
+
+#[test]
+fn an_evacuee_and_a_stranger_from_a_third_county_exchange_emergencies_by_radio() {
+    for [first, second] in [[BOB, CAI], [CAI, BOB]] {
+        let mut story = state();
+        story.go(10, BOB, 3);
+        story.send_as(Class::Emergency, 100, [first, second], 60);
+        story.send_as(Class::Emergency, 200, [second, first], 60);
+        story.play(600, &["unshown=0", "unsettled=0", "all_p100_s=20"]);
+    }
+}
+
+#[test]
+fn a_keeper_that_is_wiped_unseen_gets_an_evacuees_proof_again() {
+    let mut story = state();
+    story.go(10, BOB, 3);
+    story.at(300, Action::Kill(COAST.into()));
+    story.at(301, Action::Start { nodes: COAST.into(), disk: StartDisk::Empty });
+    story.send(400, [CAI, BOB], 60);
+    story.settles_by(HOUR_S);
+}
+
+#[test]
+fn the_refuge_passes_mail_on_when_a_whole_county_is_gone() {
+    // In one, Bob has told only his home where he is. In the other he comes when it has gone.
+    for (arrives_s, shelter, senders) in [(10, 4, 3), (900, 4, 3), (10, 3, 5), (900, 3, 5)] {
+        let mut story = state();
+        close(&mut story, 5, BOB);
+        story.go(5, CAI, senders);
+        story.go(arrives_s, BOB, shelter);
+        story.at(300, Action::Kill(COAST.into()));
+        story.send(400, [CAI, BOB], 60);
+        story.send(1000, [CAI, BOB], 60);
+        story.settles_by(2 * HOUR_S);
+    }
+}
+
+#[test]
+fn mail_that_waited_at_the_refuge_goes_home_when_the_county_is_back() {
+    let mut story = state();
+    [0, 1].into_iter().for_each(|node| story.outage(node, [10, HOUR_S]));
+    story.send(400, [ANN, BOB], 60);
+    story.at(1200, Action::Kill(vec![NodeId(4), NodeId(5)]));
+    story.play(4 * HOUR_S, &["unshown=0"]);
+}
+
+#[test]
+fn a_text_that_drowned_with_its_county_goes_again_from_the_host() {
+    let mut story = state();
+    story.at(10, Action::Kill(vec![COAST[1]]));
+    story.send(20, [BOB, ANN], 60);
+    story.at(30, Action::Kill(vec![COAST[0]]));
+    story.go(600, BOB, 3);
+    story.settles_by(HOUR_S);
+}
+
+#[test]
+fn an_emergency_finds_one_of_a_crowd_whose_proofs_are_still_on_their_way() {
+    let mut story = state();
+    story.crowd = vec![0; 400];
+    (3..403).for_each(|who| story.go(10 + u64::from(who) / 10, ResidentId(who), 3));
+    for who in [100, 200, 300, 400] {
+        story.send_as(Class::Emergency, 120, [ANN, ResidentId(who)], 60);
+        story.send(120, [CAI, ResidentId(who + 1)], 60);
+    }
+    story.play(2 * HOUR_S, &["unshown=0", "unsettled=0", "all_p100_s=30"]);
+}
