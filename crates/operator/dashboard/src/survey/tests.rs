@@ -245,6 +245,7 @@ fn a_border_shows_its_state_and_backlog_and_no_guest_is_missed() {
     ] {
         let mut hall = Answer { borders: vec![(hill, state)], ..answer(plan, 0, [(0, 0); 5]) };
         hall.heard.pop();
+        hall.heard[division.seat(NodeId(BARN)).id.index()].by_radio = true;
         for (heard, count) in hall.heard.iter_mut().zip([5, 7]) {
             heard.record =
                 Record { backlogs: Record::largest_backlogs([(0, count)].into_iter()), ..Record::default() }
