@@ -56,6 +56,8 @@ pub(crate) struct Layout {
     /// For each member and each that it reaches, how much an exchange between them is in the way of others. Empty
     /// where all reach all.
     pub crowds: Vec<Vec<f32>>,
+    /// Its sets of twins that lead to other segments.
+    pub onward: Vec<usize>,
 }
 
 /// It is costly to make, so nodes in one process share one.
@@ -186,6 +188,7 @@ impl Graph {
             overlap,
             border_pairs,
             crowds,
+            onward: Vec::new(),
         };
         self.has_windows |= layout.window().is_some();
         self.links_s_per_byte += if layout.has_budget() { 0.0 } else { layout.spec.bytes_per_s.recip() };
@@ -210,6 +213,8 @@ impl Graph {
         }
         self.twins = sets.into_values().collect();
         for (twins, members) in self.twins.iter().enumerate() {
+            let Port { node, segment, .. } = self.ports[members[0].index()];
+            self.segments[segment].onward.extend((self.ports_of[node.index()].len() > 1).then_some(twins));
             for (rank, id) in members.iter().enumerate() {
                 let port = &mut self.ports[id.index()];
                 (port.twins, port.rank) = (twins, rank.try_into().unwrap_or(u8::MAX));

@@ -4,13 +4,13 @@
 //! | --- | --- |
 //! | `graph` | The plan's contacts, as the carriers describe them. Every node has the same |
 //! | `backbone` | The pairs of modems that join islands on one frequency |
-//! | `links` | Which of them work, and `watch` for what this node says of its own |
+//! | `links` | Which of them work, `reach` for whom they join to this node, and `watch` for what this node says of its own |
 //! | `loads` | The work that waits at each port, and the price that this puts on it |
 //! | `fiber` | How far fiber is counted on after a sign of a cut |
 //! | `starts` | Which neighbours' starts are news, as they may have lost mail |
 //! | `topology` | All of the above, kept in step |
 //! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
-//! | `search` | The cheapest way to every node, with `calendar` and `clock` for planned windows |
+//! | `search` | The cheapest way to a node, with `calendar` and `clock` for planned windows, and `trees` for those found so far |
 //! | `abroad` | Where mail for another county leaves this one |
 //! | `budget` | The hops that a bundle may still make, which rule out loops |
 //! | `queues` | The bundles that wait for each first hop |
@@ -29,10 +29,12 @@ mod links;
 mod loads;
 mod outlook;
 mod queues;
+mod reach;
 mod router;
 mod search;
 mod starts;
 mod topology;
+mod trees;
 mod watch;
 mod wire;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_carrier::Due;
 use harbor_region::NodeId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::calls::Calls;
 use crate::graph::{Graph, Hop, PortId};
@@ -80,6 +80,7 @@ pub(crate) struct Links {
     facts: FxHashMap<Hop, Fact>,
     /// Every metered port that some fact names.
     records: FxHashMap<PortId, Record>,
+    named_segments: FxHashSet<usize>,
     fragile_down: usize,
     /// The links to guests that some fact names. Only their near ends speak.
     borders: BTreeSet<Hop>,
@@ -143,8 +144,13 @@ impl Links {
         self.facts.keys().copied()
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (PortId, Record)> {
-        self.records.iter().map(|(&port, &record)| (port, record))
+    /// Whether some fact names this metered port.
+    pub fn is_named(&self, port: PortId) -> bool {
+        self.records.contains_key(&port)
+    }
+
+    pub fn names_any_of(&self, segment: usize) -> bool {
+        self.named_segments.contains(&segment)
     }
 
     pub fn record(&self, port: PortId) -> Record {
@@ -213,6 +219,7 @@ impl Links {
             .count() as u16;
         let out_since =
             down_since(Hop { from: port, to: port }).or(against().min().filter(|_| accusers >= WITNESSES));
+        self.named_segments.insert(graph.port(port).segment);
         self.records.insert(port, Record { accusers, accused, out_since });
     }
 
@@ -237,48 +244,5 @@ impl Links {
         said.any(
             |&(_, hop)| if hop.from == hop.to { !is_reached() } else { is_reached() && self.is_live(hop) },
         )
-    }
-
-    /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.
-    /// Unless it `passes_foreign` links, it stops at their far ends.
-    pub fn reach(&self, graph: &Graph, me: NodeId, passes_foreign: bool) -> Vec<bool> {
-        self.reach_by(graph, me, passes_foreign, |hop| self.is_live(hop))
-    }
-
-    /// The same without windows, even those that are open beyond their time, and without foreign links.
-    pub fn lasting_reach(&self, graph: &Graph, me: NodeId) -> Vec<bool> {
-        self.reach_by(graph, me, false, |hop| {
-            self.is_live(hop)
-                && graph.layout(hop.from).window().is_none()
-                && self.state(hop) != Some(State::Foreign)
-        })
-    }
-
-    fn reach_by(
-        &self,
-        graph: &Graph,
-        me: NodeId,
-        passes_foreign: bool,
-        leads: impl Fn(Hop) -> bool,
-    ) -> Vec<bool> {
-        let (mut reach, mut open, mut ends) =
-            (vec![false; graph.plan.region.nodes.len()], vec![me], Vec::new());
-        while let Some(node) = open.pop() {
-            if std::mem::replace(&mut reach[node.index()], true) {
-                continue;
-            }
-            for &from in graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port)) {
-                for hop in graph
-                    .neighbours(from)
-                    .map(|to| Hop { from, to })
-                    .filter(|&hop| leads(hop) && !graph.crosses_border(hop))
-                {
-                    let is_end = !passes_foreign && self.state(hop) == Some(State::Foreign);
-                    if is_end { &mut ends } else { &mut open }.push(graph.port(hop.to).node);
-                }
-            }
-        }
-        ends.into_iter().for_each(|node| reach[node.index()] = true);
-        reach
     }
 }

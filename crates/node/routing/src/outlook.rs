@@ -76,12 +76,7 @@ impl Router {
 
     /// Whether fiber is down, and no link that is up leads off this node's island.
     pub fn is_cut_off(&self) -> bool {
-        self.topology.links.has_fragile_down() && !self.reaches_abroad()
-    }
-
-    fn reaches_abroad(&self) -> bool {
-        let (plan, me) = (self.graph().plan(), self.topology.me);
-        plan.region.node_ids().any(|node| self.reaches(node) && plan.island_of(node) != plan.island_of(me))
+        self.topology.links.has_fragile_down() && !self.topology.reaches_off_island()
     }
 
     /// False once every way has been down for a grace.
@@ -158,7 +153,7 @@ impl Router {
         }
         let tree = self.trees.get(now, &self.topology, text_for(target), Terms::Priced);
         let step = exit.map(|exit| exit.step).or_else(|| tree.step(target)).filter(|step| !step.is_blocked);
-        let is_last_mile = tree.has_fiber || self.reaches_abroad();
+        let is_last_mile = self.topology.reaches_off_island() || tree.has_fiber();
         step.map_or(Outlook::NoPath, |step| Outlook::Slow { wait: step.wait, is_last_mile })
     }
 

@@ -94,7 +94,7 @@ impl Approaches {
 pub(crate) struct Choice<'a> {
     pub topology: &'a Topology,
     pub chart: &'a Chart,
-    pub tree: &'a Tree,
+    pub tree: &'a Tree<'a>,
     pub approaches: &'a Approaches,
     pub bearings: &'a mut Bearings,
 }

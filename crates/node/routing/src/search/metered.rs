@@ -1,8 +1,9 @@
 //! What a metered hop costs, as a price in idle hops: its sender's part, and its receiver's.
 
 use harbor_carrier::Capacity;
-use harbor_region::NodeId;
 
+use super::distant::NEAR_HOPS;
+use super::tree::Channel;
 use super::{BLOCKED, DEAREST, Label, Search, Terms, View};
 use crate::graph::{Hop, Layout, PortId};
 use crate::loads::{Load, Tier};
@@ -48,18 +49,20 @@ pub(crate) fn idle_hop_cost(layout: &Layout, is_urgent: bool) -> u64 {
 
 impl Search<'_> {
     pub(super) fn transmit(&mut self, from: PortId, layout: &Layout, label: Label) {
-        let View { graph, loads, me, .. } = *self.view;
+        let View { graph, topology, me, .. } = *self.view;
         let (port, is_urgent) = (graph.port(from), self.class.tier == Tier::Urgent);
         // Mail for a node with one modem gathers at one twin, as a turn for each would be mostly overhead.
         let twins = graph.twins[port.twins].len();
-        let gathers = !is_urgent && twins > 1 && port.reaches_all && self.class.terms == Terms::Priced;
-        let is_clean = self.records[from.index()].is_none();
-        let entered = if is_clean && !gathers { self.entered[port.segment] } else { u64::MAX };
+        let is_near = label.metered_hops < NEAR_HOPS;
+        let gathers =
+            is_near && !is_urgent && twins > 1 && port.reaches_all && self.class.terms == Terms::Priced;
+        let is_clean = !topology.links.is_named(from);
+        let Channel { shared_s, entered, ceiling, entry } = *self.channel(from);
+        let entered = if is_clean && !gathers { entered } else { u64::MAX };
         if label.cost >= entered {
             return;
         }
-        let load = if self.quotes[from.index()].is_some() { loads.load(from) } else { Load::default() };
-        let quote = load.quote(&layout.spec, self.class.tier, self.shared_s[port.segment]);
+        let quote = self.load(from).unwrap_or_default().quote(&layout.spec, self.class.tier, shared_s);
         let hop_s = layout.spec.delay.as_secs_f64() + self.sending_s(layout);
         let scarcity = scarcity(layout, is_urgent);
         let cost_of = |price: f64| (1e6 * hop_s * scarcity * price).min(DEAREST) as u64;
@@ -70,10 +73,11 @@ impl Search<'_> {
             return;
         }
         if is_clean && port.reaches_all && port.node != me {
-            self.entered[port.segment] = self.entered[port.segment].min(cost);
+            let channel = self.channel(from);
+            channel.entered = channel.entered.min(cost);
         }
         let [gathered, scattered] = [1.0, SCATTER_FACTOR].map(|factor| start + cost_of(quote.price * factor));
-        if cost.min(if gathers { gathered } else { cost }) >= self.ceilings[port.segment] {
+        if cost.min(if gathers { gathered } else { cost }) >= ceiling {
             return;
         }
         let next = Label {
@@ -85,6 +89,15 @@ impl Search<'_> {
             word: None,
             ..label
         };
+        let is_passed = !is_near && is_clean && layout.spec.hearers.is_none();
+        if is_passed {
+            self.pass(from, Label { cost, ..next });
+        }
+        // Every member that no fact names has been reached at this cost.
+        let passed = if is_passed { cost } else { entry.map_or(u64::MAX, |entry| entry.cost) };
+        if passed <= cost && !topology.links.names_any_of(port.segment) {
+            return;
+        }
         for (place, to) in graph.neighbours(from).enumerate() {
             let (hop, node) = (Hop { from, to }, graph.port(to).node);
             let cost = match gathers && graph.ports_of(node).len() == 1 {
@@ -92,7 +105,7 @@ impl Search<'_> {
                 true => scattered,
                 false => cost,
             };
-            if self.labels[node.index()].is_some_and(|known| known.cost <= cost) {
+            if self.found.cost(node) <= cost || passed <= cost && !topology.links.is_named(to) {
                 continue;
             }
             let Some((penalty, complaints)) = self.judge(hop) else { continue };
@@ -101,9 +114,29 @@ impl Search<'_> {
             self.relax(hop, Label { cost: cost + penalty + cost_of(price), ..next }, penalty == BLOCKED);
         }
         if port.reaches_all {
-            let known = |node: &NodeId| self.labels[node.index()].map_or(u64::MAX, |label| label.cost);
-            self.ceilings[port.segment] = layout.spec.members.iter().map(known).max().unwrap_or(0);
+            let ceiling = layout.spec.members.iter().map(|&node| self.found.cost(node)).max();
+            self.channel(from).ceiling = ceiling.unwrap_or(0);
         }
+    }
+
+    pub(super) fn load(&self, port: PortId) -> Option<Load> {
+        self.class.is_priced().then(|| Some(self.view.loads.get(port)?.load))?
+    }
+
+    /// What a port's own work adds to its price.
+    pub(super) fn surcharge(&self, port: PortId) -> f64 {
+        self.load(port)
+            .map_or(0.0, |it| it.quote(self.view.graph.segment(port), self.class.tier, 0.0).price - 1.0)
+    }
+
+    pub(super) fn channel(&mut self, port: PortId) -> &mut Channel {
+        let (View { graph, loads, .. }, class) = (self.view, self.class);
+        self.found.channels.entry(graph.port(port).segment).or_insert_with(|| {
+            let layout = graph.layout(port);
+            let reports = loads.on(layout).take_while(|_| class.is_priced());
+            let shared_s = reports.map(|report| report.load.waiting_s(class.tier) * layout.overlap).sum();
+            Channel { shared_s, entered: u64::MAX, ceiling: u64::MAX, entry: None }
+        })
     }
 
     /// `is_paired` if the plan chooses the segment's pairs of modems.
@@ -123,7 +156,7 @@ impl Search<'_> {
     fn receiver_price(&self, hop: Hop, clashes: Option<f32>) -> f64 {
         let View { graph, suspects, .. } = *self.view;
         let port = graph.port(hop.to);
-        let answer = self.quotes[hop.to.index()].map_or(0.0, |quote| ANSWER_SHARE * (quote.price - 1.0));
+        let answer = ANSWER_SHARE * self.surcharge(hop.to);
         // All choose alike among twins, so that mail gathers into full batches. Emergencies start from the
         // other end, where modems are idle.
         let (rank, price) = if self.class.tier == Tier::Urgent {
@@ -138,10 +171,11 @@ impl Search<'_> {
 
     /// What link state adds to a metered hop's cost, and how many complaints there are of its ends.
     fn judge(&self, hop: Hop) -> Option<(u64, u16)> {
-        let (near, far) = match (self.records[hop.from.index()], self.records[hop.to.index()]) {
-            (None, None) => return Some((0, 0)),
-            (near, far) => (near.unwrap_or_default(), far.unwrap_or_default()),
-        };
+        let links = &self.view.topology.links;
+        if !links.is_named(hop.from) && !links.is_named(hop.to) {
+            return Some((0, 0));
+        }
+        let (near, far) = (links.record(hop.from), links.record(hop.to));
         let (down_since, is_vouched) = self.said_of(hop);
         let out_since = near.out_since.into_iter().chain(far.out_since).min().filter(|_| !is_vouched);
         Some((

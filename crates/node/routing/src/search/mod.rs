@@ -1,13 +1,16 @@
-//! The one route search: the cheapest way from this node to every other, over all carriers.
+//! The one route search: the cheapest way from this node to any other, over all carriers. A `tree` grows only as far as
+//! it is asked to, and passes a `distant` channel as a whole.
 //!
 //! Costs are microseconds. An unmetered hop costs the time that it takes, the wait for a window included. A
 //! metered hop costs a multiple of that, by its price.
 
+mod distant;
 mod metered;
+mod tree;
 mod unmetered;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
@@ -15,10 +18,11 @@ use harbor_carrier::Capacity;
 use harbor_region::NodeId;
 
 use crate::graph::{Graph, Hop, Layout};
-use crate::links::{Record, Since, State};
-use crate::loads::{Loads, Quote, Tier};
+use crate::links::{Since, State};
+use crate::loads::{Loads, Tier};
 use crate::topology::Topology;
 pub(crate) use metered::idle_hop_cost;
+pub(crate) use tree::{Found, Tree};
 
 /// A port that has refused urgent bundles, or long kept them waiting, is worth about five hops more.
 const SHUNNED: u64 = 15_000_000;
@@ -111,25 +115,10 @@ struct Label {
     word: Option<State>,
 }
 
-pub(crate) struct Tree {
-    /// Some way counts on fiber.
-    pub has_fiber: bool,
-    labels: Vec<Option<Label>>,
-}
-
 struct Search<'a> {
     view: &'a View<'a>,
     class: Class,
-    labels: Vec<Option<Label>>,
-    open: BinaryHeap<Reverse<(u64, NodeId)>>,
-    /// By port.
-    records: Vec<Option<Record>>,
-    quotes: Vec<Option<Quote>>,
-    /// By segment: what waits at all its ports, and the least cost at which all have been reached.
-    shared_s: Vec<f64>,
-    entered: Vec<u64>,
-    /// By segment: no member's label costs more, so a dearer sender can improve none.
-    ceilings: Vec<u64>,
+    found: &'a mut Found,
 }
 
 impl Class {
@@ -148,68 +137,19 @@ impl Class {
     }
 }
 
-impl Tree {
-    pub fn search(now: Instant, topology: &Topology, class: Class) -> Self {
-        let Topology { graph, loads, suspects, me, .. } = topology;
-        let is_fiber_failing = topology.suspects_fiber() || topology.fiber.failing_until.is_some();
-        let view = &View { topology, graph, loads, suspects, me: *me, now, is_fiber_failing };
-        let mut search = Search::new(view, class);
-        let start = Label::default();
-        search.labels[view.me.index()] = Some(start);
-        search.leave(view.me, start);
-        while let Some(Reverse((cost, node))) = search.open.pop() {
-            if let Some(label) = search.labels[node.index()].filter(|label| label.cost == cost) {
-                search.leave(node, label);
-            }
+impl Search<'_> {
+    /// Goes on from the cheapest node that is open, if that costs less than `bound`.
+    fn advance(&mut self, bound: u64) -> bool {
+        if self.found.open.peek().is_none_or(|&Reverse((cost, _))| cost >= bound) {
+            return false;
         }
-        search.labels[view.me.index()] = None;
-        let has_fiber = search.labels.iter().flatten().any(|label| label.counts_on_fiber);
-        Self { has_fiber, labels: search.labels }
-    }
-
-    pub fn step(&self, target: NodeId) -> Option<Step> {
-        let label = self.label(target)?;
-        let [wait, backlog] = [label.travel_s + label.backlog_s, label.backlog_s]
-            .map(|span_s| Duration::from_millis((1000.0 * span_s) as u64));
-        let Label { first: hop, is_blocked, metered_hops, first_links, has_window, has_trunk, .. } = label;
-        Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links, has_trunk })
-    }
-
-    pub fn cost(&self, target: NodeId) -> Option<u64> {
-        self.label(target).map(|label| label.cost)
-    }
-
-    /// Whether even the best way there leads through a node whose disk is failing.
-    pub fn is_ailed(&self, target: NodeId) -> bool {
-        self.label(target).is_some_and(|label| label.is_ailed)
-    }
-
-    fn label(&self, node: NodeId) -> Option<Label> {
-        *self.labels.get(node.index())?
-    }
-
-    /// The hops of the way to a target, from the last to the first.
-    pub fn way(&self, graph: &Graph, target: NodeId) -> impl Iterator<Item = Hop> {
-        let last_to = |node: NodeId| Some(self.label(node)?.last);
-        std::iter::successors(last_to(target), move |hop| last_to(graph.port(hop.from).node))
-    }
-}
-
-impl<'a> Search<'a> {
-    fn new(view: &'a View<'a>, class: Class) -> Self {
-        let graph = view.graph;
-        let (mut records, mut quotes) = (vec![None; graph.ports.len()], vec![None; graph.ports.len()]);
-        let mut shared_s = vec![0.0; graph.segments.len()];
-        view.topology.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
-        for (port, report) in view.loads.iter().filter(|_| class.is_priced()) {
-            shared_s[graph.port(port).segment] +=
-                report.load.waiting_s(class.tier) * graph.layout(port).overlap;
-            quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
+        if let Some(Reverse((cost, node))) = self.found.open.pop()
+            && let Some(&label) = self.found.label(node).filter(|label| label.cost == cost)
+        {
+            self.found.has_fiber |= label.counts_on_fiber;
+            self.leave(node, label);
         }
-        let (labels, entered) =
-            (vec![None; graph.plan.region.nodes.len()], vec![u64::MAX; graph.segments.len()]);
-        let (open, ceilings) = (BinaryHeap::new(), entered.clone());
-        Self { view, class, labels, open, records, quotes, shared_s, entered, ceilings }
+        true
     }
 
     fn leave(&mut self, node: NodeId, mut label: Label) {
@@ -270,7 +210,7 @@ impl<'a> Search<'a> {
         {
             label.cost += SHUNNED;
         }
-        if self.labels[node.index()].is_some_and(|known| known.cost <= label.cost) {
+        if self.found.cost(node) <= label.cost {
             return;
         }
         let ports = graph.ports_of(node);
@@ -281,13 +221,13 @@ impl<'a> Search<'a> {
             (label.first, label.is_blocked) = (hop, is_blocked);
         }
         label.last = hop;
-        self.labels[node.index()] = Some(label);
+        self.found.set(node, label);
         // Most nodes have one modem, and lead nowhere that the last did not.
         if ports.len() > 1
-            || self.records[hop.to.index()].is_some()
-            || label.cost < self.entered[graph.port(hop.to).segment]
+            || self.view.topology.links.is_named(hop.to)
+            || self.found.channels.get(&graph.port(hop.to).segment).is_none_or(|it| label.cost < it.entered)
         {
-            self.open.push(Reverse((label.cost, node)));
+            self.found.open.push(Reverse((label.cost, node)));
         }
     }
 }

@@ -23,7 +23,7 @@ impl Search<'_> {
     pub(super) fn follow(&mut self, hop: Hop, layout: &Layout, label: Label) {
         let View { graph, loads, suspects, topology, now, is_fiber_failing, .. } = *self.view;
         let (links, plan_micros) = (&topology.links, topology.clock.read(now));
-        if self.labels[graph.port(hop.to).node.index()].is_some_and(|known| known.cost <= label.cost) {
+        if self.found.cost(graph.port(hop.to).node) <= label.cost {
             return;
         }
         let is_urgent = self.class.tier == Tier::Urgent;

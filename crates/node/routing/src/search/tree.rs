@@ -1,0 +1,143 @@
+//! A search that stops as soon as it can answer, and goes on from there for the next question.
+//!
+//! Most mail is for somewhere near, so most trees never leave their neighbourhood.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_region::NodeId;
+use rustc_hash::FxHashMap;
+
+use super::{Class, Label, Search, Step, View};
+use crate::graph::{Graph, Hop};
+use crate::topology::Topology;
+
+/// Fiber that still counts after a sign of a cut is next door, and so is found before so many channels are.
+const NEXT_DOOR: usize = 16;
+
+/// What a search has found so far.
+pub(crate) struct Found {
+    pub began_at: Instant,
+    class: Class,
+    places: FxHashMap<NodeId, u32>,
+    labels: Vec<Label>,
+    pub(super) open: BinaryHeap<Reverse<(u64, NodeId)>>,
+    /// By segment.
+    pub(super) channels: FxHashMap<usize, Channel>,
+    pub(super) has_fiber: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Channel {
+    /// What waits at all its ports.
+    pub shared_s: f64,
+    /// The least cost at which all have been reached.
+    pub entered: u64,
+    /// No member's label costs more, so a dearer sender can improve none.
+    pub ceiling: u64,
+    /// If it was passed as a whole, the label of each member that no fact names.
+    pub entry: Option<Label>,
+}
+
+pub(crate) struct Tree<'a> {
+    pub topology: &'a Topology,
+    pub found: &'a RefCell<Found>,
+}
+
+impl Found {
+    pub fn new(now: Instant, me: NodeId, class: Class) -> Self {
+        let (places, labels, channels, has_fiber) = Default::default();
+        let open = BinaryHeap::from([Reverse((0, me))]);
+        let mut found = Self { began_at: now, class, places, labels, open, channels, has_fiber };
+        found.set(me, Label::default());
+        found
+    }
+
+    pub(super) fn label(&self, node: NodeId) -> Option<&Label> {
+        Some(&self.labels[*self.places.get(&node)? as usize])
+    }
+
+    pub(super) fn cost(&self, node: NodeId) -> u64 {
+        self.label(node).map_or(u64::MAX, |label| label.cost)
+    }
+
+    pub(super) fn set(&mut self, node: NodeId, label: Label) {
+        let place = *self.places.entry(node).or_insert(self.labels.len() as u32);
+        match self.labels.get_mut(place as usize) {
+            Some(known) => *known = label,
+            None => self.labels.push(label),
+        }
+    }
+
+    fn best(&self, Topology { graph, links, .. }: &Topology, node: NodeId) -> Option<Label> {
+        let ports = graph.ports_of(node).iter().filter(|&&port| !links.is_named(port));
+        let passed = ports.filter_map(|&to| {
+            let entry = self.channels.get(&graph.port(to).segment)?.entry?;
+            Some(Label { last: Hop { to, ..entry.last }, ..entry })
+        });
+        self.label(node).copied().into_iter().chain(passed).min_by_key(|label| label.cost)
+    }
+}
+
+impl Tree<'_> {
+    pub fn step(&self, target: NodeId) -> Option<Step> {
+        let label = self.label(target)?;
+        let [wait, backlog] = [label.travel_s + label.backlog_s, label.backlog_s]
+            .map(|span_s| Duration::from_millis((1000.0 * span_s) as u64));
+        let Label { first: hop, is_blocked, metered_hops, first_links, has_window, has_trunk, .. } = label;
+        Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links, has_trunk })
+    }
+
+    pub fn cost(&self, target: NodeId) -> Option<u64> {
+        self.label(target).map(|label| label.cost)
+    }
+
+    /// Whether even the best way there leads through a node whose disk is failing.
+    pub fn is_ailed(&self, target: NodeId) -> bool {
+        self.label(target).is_some_and(|label| label.is_ailed)
+    }
+
+    /// Whether some way counts on fiber.
+    pub fn has_fiber(&self) -> bool {
+        let Topology { fiber, graph, .. } = self.topology;
+        let most = if fiber.is_in_doubt() || graph.fragile_ports == 0 { NEXT_DOOR } else { usize::MAX };
+        self.resume(|search| {
+            while !search.found.has_fiber && search.found.channels.len() < most && search.advance(u64::MAX) {}
+            search.found.has_fiber
+        })
+    }
+
+    /// The hops of the way to a target, from the last to the first.
+    pub fn way(&self, graph: &Graph, target: NodeId) -> impl Iterator<Item = Hop> {
+        let last_to = |node: NodeId| Some(self.label(node)?.last);
+        std::iter::successors(last_to(target), move |hop| last_to(graph.port(hop.from).node))
+    }
+
+    fn label(&self, node: NodeId) -> Option<Label> {
+        let Topology { graph, me, .. } = self.topology;
+        if node == *me || graph.ports_of(node).is_empty() {
+            return None;
+        }
+        self.resume(|search| {
+            loop {
+                let best = search.found.best(self.topology, node);
+                let bound = best.map_or(u64::MAX, |label| label.cost);
+                // Looking costs about as much as a step, and a few steps too many change no answer.
+                if (0..8).take_while(|_| search.advance(bound)).count() == 0 {
+                    return best;
+                }
+            }
+        })
+    }
+
+    fn resume<T>(&self, work: impl FnOnce(&mut Search) -> T) -> T {
+        let (topology, found) = (self.topology, &mut *self.found.borrow_mut());
+        let Topology { graph, loads, suspects, me, .. } = topology;
+        let is_fiber_failing = topology.suspects_fiber() || topology.fiber.failing_until.is_some();
+        let view = &View { topology, graph, loads, suspects, me: *me, now: found.began_at, is_fiber_failing };
+        work(&mut Search { view, class: found.class, found })
+    }
+}
