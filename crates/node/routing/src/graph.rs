@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
-use harbor_region::{NodeId, Plan, Window};
+use harbor_region::{IslandId, NodeId, Plan, Window};
 
 use crate::abroad::Chart;
 use crate::backbone;
@@ -74,6 +74,8 @@ pub struct Graph {
     /// The time that a byte needs on all links that are always open, and so more than on any path of them.
     pub(crate) links_s_per_byte: f64,
     pub(crate) fragile_ports: usize,
+    /// The islands that have both fiber and something else, in order.
+    pub(crate) fiber_islands: Vec<IslandId>,
     /// `None` for a region with no treaty.
     pub(crate) chart: Option<Chart>,
     /// By node.
@@ -147,6 +149,7 @@ impl Graph {
             has_windows: false,
             links_s_per_byte: 0.0,
             fragile_ports: 0,
+            fiber_islands: Vec::new(),
         };
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
             (0..=u16::MAX).map(SegmentId).zip(segments).for_each(|(id, spec)| graph.add(carrier, id, spec));
@@ -156,6 +159,13 @@ impl Graph {
         graph.size_limits.sort_unstable();
         graph.size_limits.dedup();
         graph.find_twins();
+        let [with_fiber, with_more] = [true, false].map(|is_fragile| {
+            let segments = graph.segments.iter().filter(|it| it.is_fragile() == is_fragile);
+            BTreeSet::from_iter(
+                segments.flat_map(|it| &it.spec.members).map(|&node| graph.plan.island_of(node)),
+            )
+        });
+        graph.fiber_islands = with_fiber.intersection(&with_more).copied().collect();
         graph
     }
 

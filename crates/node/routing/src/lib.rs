@@ -6,7 +6,7 @@
 //! | `backbone` | The pairs of modems that join islands on one frequency |
 //! | `links` | Which of them work, `reach` for whom they join to this node, and `watch` for what this node says of its own |
 //! | `loads` | The work that waits at each port, and the price that this puts on it |
-//! | `fiber` | How far fiber is counted on after a sign of a cut |
+//! | `fiber` | How far fiber is counted on after a sign of a cut, and `sightline` for where a neighbour's still leads |
 //! | `starts` | Which neighbours' starts are news, as they may have lost mail |
 //! | `topology` | All of the above, kept in step |
 //! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
@@ -32,6 +32,7 @@ mod queues;
 mod reach;
 mod router;
 mod search;
+mod sightline;
 mod starts;
 mod topology;
 mod trees;

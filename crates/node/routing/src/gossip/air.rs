@@ -8,9 +8,11 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Capacity, Urgency};
 
+use super::fiber::FiberNews;
 use crate::graph::{Graph, Hop, PortId};
 use crate::links::State;
 use crate::loads::{Load, Report};
+use crate::sightline;
 use crate::starts::TOLD_FOR;
 use crate::topology::Topology;
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
@@ -30,6 +32,8 @@ const NEAR_SURPRISE: f64 = 1.3;
 const FAR_SURPRISE: f64 = 1.5;
 /// The most in one message, which keeps it within a frame.
 const MOST_LOADS: usize = 12;
+/// A sightline is cut short to fit a small frame, but to no less than this.
+const LEAST_RUNS: usize = 8;
 /// Prices wait about this long for other traffic to ride on.
 const LINGER: Duration = Duration::from_secs(60);
 /// About what a carrier adds to a message that rides with other traffic.
@@ -46,6 +50,8 @@ struct Telling {
     is_near: bool,
     /// The segment has heard that the hop is down, and must hear when that ends.
     is_known: bool,
+    /// It is of distant fiber, and waits for that share of the air.
+    is_paced: bool,
 }
 
 #[derive(Default)]
@@ -61,17 +67,22 @@ pub(crate) struct Air {
     duty_used_until: Instant,
     time_used_until: Instant,
     next_retelling: Instant,
+    pub(super) fiber: FiberNews,
 }
 
 impl Air {
     pub fn new(port: PortId) -> Self {
-        Self { port, ..Self::default() }
+        Self { port, fiber: FiberNews::new(port), ..Self::default() }
     }
 
     /// What is held of a hop has changed. Those near it need to know at once.
     pub fn tell(&mut self, now: Instant, topology: &Topology, hop: Hop, jitter: f64) {
         let age = topology.links.get(hop).map_or(REFRESH, |fact| fact.age(now));
-        let is_near = topology.is_near(now, hop);
+        let is_paced = self.fiber.is_distant(&topology.graph, hop);
+        let is_near = !is_paced && topology.is_near(now, hop);
+        if !topology.graph.is_metered(hop.from) && topology.reaches_off_island() {
+            self.fiber.stir(now, &topology.graph, jitter);
+        }
         let is_known = self.facts.remove(&hop).is_some_and(|telling| telling.is_known);
         let (left, wait) = match is_notable(now, topology, hop, is_near) {
             false if !is_known => return,
@@ -80,13 +91,15 @@ impl Air {
             true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(jitter)),
             true => (0, REFRESH),
         };
-        self.facts.insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known });
+        self.facts
+            .insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known, is_paced });
     }
 
     /// A neighbour has said something older of the hop.
-    pub fn correct(&mut self, now: Instant, hop: Hop, jitter: f64) {
+    pub fn correct(&mut self, now: Instant, graph: &Graph, hop: Hop, jitter: f64) {
+        let is_paced = self.fiber.is_distant(graph, hop);
         let (at, is_near) = (now + ECHO.mul_f64(jitter), self.facts.get(&hop).is_some_and(|it| it.is_near));
-        self.facts.insert(hop, Telling { at, left: 1, is_prompt: false, is_near, is_known: true });
+        self.facts.insert(hop, Telling { at, left: 1, is_prompt: false, is_near, is_known: true, is_paced });
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
@@ -111,8 +124,9 @@ impl Air {
             return;
         }
         self.next_retelling = now + HOLD_DOWN;
+        self.fiber.retell(now);
         for telling in self.facts.values_mut() {
-            (telling.at, telling.is_prompt) = (now, is_urgent || telling.is_prompt);
+            (telling.at, telling.is_prompt) = (now, is_urgent && !telling.is_paced || telling.is_prompt);
         }
         for &port in topology.graph.ports_of(topology.me) {
             self.told.remove(&(port, true));
@@ -143,6 +157,10 @@ impl Air {
         [2 * window, window / 2].map(|ahead| Instant::ZERO + (self.duty_used_until - (Instant::ZERO + ahead)))
     }
 
+    fn paced_until(&self, telling: &Telling) -> Instant {
+        if telling.is_paced { self.fiber.allowed_from } else { Instant::ZERO }
+    }
+
     /// When news should go out by itself.
     pub fn next_announcement(&mut self, now: Instant, topology: &Topology) -> Option<(Instant, Urgency)> {
         if self.loads_due.is_some_and(|due| due <= now) {
@@ -150,7 +168,9 @@ impl Air {
         }
         let [facts_from, loads_from] = self.allowed_from(&topology.graph);
         let is_prompt = self.facts.values().any(|telling| telling.is_prompt);
-        let first = self.facts.values().map(|telling| telling.at.max(facts_from)).min();
+        let sightline = self.fiber.sightline_due(now, topology);
+        let times = self.facts.values().map(|telling| telling.at.max(self.paced_until(telling)));
+        let first = times.chain(sightline).min().map(|at| at.max(facts_from));
         let fact = first.zip(Some(if is_prompt { Urgency::Prompt } else { Urgency::Routine }));
         let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
         fact.into_iter().chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
@@ -190,13 +210,28 @@ impl Air {
         let Topology { graph, links, .. } = topology;
         let [facts_from, loads_from] = self.allowed_from(graph);
         let (mut message, mut room) = (Message::default(), most_bytes.checked_sub(HEADER_BYTES)?);
+        if facts_from <= now && self.fiber.sightline_due(now, topology).is_some_and(|due| due <= now) {
+            message.sightline = sightline::own(topology);
+            // In a frame that it only rides on, it waits for one with more room.
+            message.sightline.truncate(if room < message.sightline.len().min(LEAST_RUNS) { 0 } else { room });
+            room -= message.sightline.len();
+        }
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
-        if facts_from <= now && self.facts.values().any(|telling| telling.at <= now) {
+        if facts_from <= now && self.facts.values().any(|it| it.at.max(self.paced_until(it)) <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
-            let is_due = |it: &Telling| it.at <= if it.left == 0 { now + REFRESH / 2 } else { now };
+            let is_due = |it: &Telling| {
+                self.paced_until(it) <= now && it.at <= if it.left == 0 { now + REFRESH / 2 } else { now }
+            };
             let mut due =
                 Vec::from_iter(self.facts.iter().filter(|(_, it)| is_due(it)).map(|(&hop, &it)| (hop, it)));
-            due.sort_by_key(|(_, it)| (!it.is_prompt, it.left == 0, it.at));
+            let distance_km = |hop: &Hop| {
+                let [here, there] =
+                    [self.port, hop.from].map(|port| graph.plan.region.node(graph.port(port).node));
+                (here.x_km - there.x_km).hypot(here.y_km - there.y_km) as u32
+            };
+            due.sort_by_key(|(hop, it)| {
+                (!it.is_prompt, it.left == 0, (it.is_paced && it.left > 0).then(|| distance_km(hop)), it.at)
+            });
             for (hop, _) in due {
                 let Some(fact) = links.get(hop) else { continue };
                 let item = FactItem::new(now, graph, hop, fact);
@@ -221,13 +256,14 @@ impl Air {
                 }
             }
         }
-        if message.facts.is_empty() && message.loads.is_empty() {
+        if message.facts.is_empty() && message.loads.is_empty() && message.sightline.is_empty() {
             return None;
         }
         let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
         let duty = segment.airtime(bytes).mul_f64(segment.bytes_per_s / segment.lasting_bytes_per_s());
         self.duty_used_until = self.duty_used_until.max(now) + duty.div_f64(SHARE);
         self.count_heard(now, graph, bytes);
+        self.fiber.count(now, graph, &message, true, jitter);
         Some(message.encode())
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::Capacity;
-use harbor_region::NodeId;
+use harbor_region::{IslandId, NodeId};
 
 use crate::graph::{Graph, Hop, Layout};
 use crate::links::{Since, State};
@@ -111,8 +111,8 @@ struct Label {
     counts_on_fiber: bool,
     is_ailed: bool,
     has_trunk: bool,
-    /// What a neighbour says of the fiber that it has taken since its last metered hop.
-    word: Option<State>,
+    /// What a neighbour says of the fiber that it has taken since its last metered hop, and its island.
+    word: Option<(State, IslandId)>,
 }
 
 struct Search<'a> {

@@ -3,7 +3,7 @@
 use super::{BLOCKED, DEAREST, Label, Search, View};
 use crate::calendar::{Call, micros};
 use crate::graph::{Hop, Layout};
-use crate::links::State;
+use crate::links::{State, second};
 use crate::loads::Tier;
 
 /// Any steady path beats an unstable link, which still serves when it is the only way.
@@ -30,9 +30,22 @@ impl Search<'_> {
         let is_seen = topology.sight()[graph.port(hop.from).node.index()] && links.state(hop).is_some();
         let is_live = is_seen && links.is_live(hop);
         // Only a neighbour's word is fresh. It tells of all the cuts that it can see beyond.
-        let word = label.word.or(links.state(hop).filter(|state| label.metered_hops == 1 && state.is_word()));
-        let is_up = is_live || !is_seen && layout.is_fragile() && word == Some(State::Restored);
-        let Some(mut penalty) = self.outage(hop, self.said_of(hop).0.filter(|_| !is_up)) else { return };
+        let island = |port| graph.plan.island_of(graph.port(port).node);
+        let word = label.word.or_else(|| {
+            let speaker = (label.metered_hops == 1 && layout.is_fragile()).then(|| island(hop.from))?;
+            let said = links.state(hop).filter(|state| state.is_word());
+            topology.sightlines.get(now, speaker).map(|_| State::Survived).or(said).zip(Some(speaker))
+        });
+        let hearsay = word.filter(|_| !is_seen && layout.is_fragile());
+        let sightline = hearsay.and_then(|(_, speaker)| topology.sightlines.get(now, speaker));
+        let is_ruled_out = sightline.is_some_and(|it| it.rules_out(graph, island(hop.to)));
+        let is_up = is_live || matches!(hearsay, Some((State::Restored, _)));
+        // The neighbour's own links are told at once, and any other may have been mended unheard.
+        let is_outdated = |since| {
+            !is_ruled_out && label.word.is_some() && sightline.is_some_and(|it| since < second(it.heard_at))
+        };
+        let down_since = self.said_of(hop).0.filter(|&since| !is_up && !is_outdated(since));
+        let Some(mut penalty) = self.outage(hop, down_since) else { return };
         let is_unheard = links.state(hop) == Some(State::Unheard);
         if is_seen && !is_live && !is_unheard && layout.window().is_none() {
             penalty = BLOCKED;
@@ -41,6 +54,7 @@ impl Search<'_> {
         let is_unproven = !is_seen && word.is_none();
         let is_doubted = layout.is_fragile()
             && (topology.fiber.is_in_doubt() && is_unproven
+                || is_ruled_out
                 || is_fiber_failing && (is_unproven || is_urgent));
         if is_doubted || is_unheard || is_urgent && suspects.contains_key(&hop) {
             penalty += DOUBTFUL;

@@ -2,6 +2,7 @@
 
 mod air;
 mod foreign;
+mod large;
 mod link_state;
 mod loops;
 mod net;
