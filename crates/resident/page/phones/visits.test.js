@@ -229,6 +229,24 @@ test("a full walk-up phone calls as a visitor, and gets the answer", async () =>
   await visitor.isTold(/Which room/);
 });
 
+test("a visitor's first call outlasts a restart of the engine, as when a full phone fails to save it", async () => {
+  const { ana, reopen } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  county.walkTo("ford");
+  const visitor = await reopen();
+  await visitor.isTold(/Another network is in reach/);
+  await visitor.page.evaluate(() => {
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function (/** @type {any[]} */ ...given) {
+      if (!/^\{"do":"visit"/.test(given[0].line)) return Reflect.apply(postMessage, this, given);
+      Worker.prototype.postMessage = postMessage;
+      this.dispatchEvent(new MessageEvent("message", { data: [{ restart: {} }] }));
+    };
+  });
+  await visitor.call("The stairs have gone");
+  await callAt("host", "The stairs have gone");
+});
+
 test("a visitor follows the host's new plan", async () => {
   const { ana } = await resident("prepared phone");
   county.walkTo("pass");

@@ -20,6 +20,8 @@ import { openOpfs } from "./opfs.js";
 
 /** The first screen comes first. */
 const MODEL_DELAY_MS = 1000;
+/** A new engine has heard from any gateway in reach by then. */
+const SEARCH_MS = 10_000;
 const VISIT = /^\{"do":"visit","network":"([0-9a-f]{64})"/;
 
 /** @type {ToWorker[]} */
@@ -61,6 +63,7 @@ async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
       .then((module) => init({ module_or_path: module ?? `${site}phone/built/engine_bg.wasm` }))
       .catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
   ]);
+  let status = "";
   const host = {
     file: (/** @type {string} */ name) => disk.files.named.get(name),
     topUp: disk.topUp,
@@ -68,7 +71,10 @@ async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
     spend: disk.spend,
     wallMs: Date.now,
     steadyMs: () => performance.now(),
-    say: (/** @type {string} */ line) => held.push({ line }),
+    say: (/** @type {string} */ line) => {
+      if (line.startsWith('{"status"')) status = line;
+      held.push({ line });
+    },
     dial: (/** @type {number} */ dial, /** @type {string} */ address) => held.push({ dial, address }),
     write: (/** @type {number} */ write, /** @type {Uint8Array<ArrayBuffer>} */ record) => held.push({ write, record }),
     close: (/** @type {number} */ close) => held.push({ close }),
@@ -85,22 +91,33 @@ async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
     setTimeout(() => loadModel(site).then(() => wake()), MODEL_DELAY_MS);
   }
 
+  /** @type {string[]} */
+  const commands = [];
+  const searchEnds = performance.now() + SEARCH_MS;
+  // After a restart the page repeats a visit and its call at once, and this engine has yet to meet that network.
+  const isCommandDue = () =>
+    commands.length > 0 && (status.includes(VISIT.exec(commands[0])?.[1] ?? "") || performance.now() > searchEnds);
+
   for (;;) {
     const heard = inputs.splice(0);
     for (const input of heard) {
-      const [, network] = ("line" in input && VISIT.exec(input.line)) || [];
-      // Without its files, the guest lives in memory.
-      if (network) await disk.files.provide(`visit-${network}.db`).catch(() => {});
-      if ("line" in input) phone.command(input.line);
+      if ("line" in input) commands.push(input.line);
       else if ("opened" in input) phone.opened(input.opened);
       else if ("heard" in input) phone.heard(input.heard, new Uint8Array(input.record));
       else if ("closed" in input) phone.closed(input.closed);
       else phone.moved();
     }
+    while (isCommandDue()) {
+      const [line] = commands.splice(0, 1);
+      const [, network] = VISIT.exec(line) ?? [];
+      // Without its files, the guest lives in memory.
+      if (network) await disk.files.provide(`visit-${network}.db`).catch(() => {});
+      phone.command(line);
+    }
     const patienceMs = phone.turn();
     if (isWalkUp) noteSockets([...heard, ...held]);
     const woken = new Promise((resolve) => (wake = () => resolve(undefined)));
-    const timer = setTimeout(wake, inputs.length > 0 ? 0 : patienceMs);
+    const timer = setTimeout(wake, inputs.length > 0 || isCommandDue() ? 0 : patienceMs);
     await disk.commit();
     if (held.length) postMessage(held.splice(0));
     await woken;
