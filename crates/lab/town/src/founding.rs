@@ -9,7 +9,7 @@ use harbor_scenario::{ResidentId, Scenario};
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::WORKERS;
 
@@ -54,19 +54,18 @@ pub(crate) fn clients(
                 lock(who).set_caller_name(now, &scenario.residents[who.index()].name)?;
                 lock(who).drive(now)
             })?;
-            let desks = |but| {
-                scenario
-                    .desks
-                    .iter()
-                    .filter(move |&&desk| desk != but && seat(desk).part == seat(but).part)
-                    .map(|&desk| lock(desk))
+            let by_key =
+                FxHashMap::from_iter(scenario.desks.iter().map(|&desk| (lock(desk).card().key.0, desk)));
+            let enrol = |who| {
+                let mut app = lock(who);
+                let near = app.near_desks().filter_map(|desk| by_key.get(&desk.key).copied());
+                let near = Vec::from_iter(near.filter(|&desk| desk != who));
+                enrol(&mut app, near.into_iter().map(lock), now)
             };
             // A desk's turn comes apart, as two that enrolled with each other at once would wait for ever.
             let apart = FxHashSet::from_iter(scenario.newcomers.iter().chain(&scenario.desks));
-            everyone()
-                .filter(|who| !apart.contains(who))
-                .try_for_each(|who| enrol(&mut lock(who), desks(who), now))?;
-            scenario.desks.iter().try_for_each(|&who| enrol(&mut lock(who), desks(who), now))?;
+            everyone().filter(|who| !apart.contains(who)).try_for_each(enrol)?;
+            scenario.desks.iter().try_for_each(|&who| enrol(who))?;
             scenario.desks.iter().try_for_each(|&who| lock(who).drive(now))?;
         }
         let stopped =

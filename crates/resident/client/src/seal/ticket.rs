@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Alias, Secret};
 use crate::Identity;
 
-/// Four times the nodes of the largest region. A caller from a later home goes without a ticket.
+/// A ticket holds so many bits of its home's number. The rest are its *page*, which only its key depends on.
 const HOME_BITS: u32 = 12;
 /// They tell apart the apps that claim one mailbox.
 const CHECK_BITS: u32 = 20;
@@ -65,11 +65,12 @@ impl Role {
         let word = home.0 << CHECK_BITS | check;
         let plain = [&hint.to_be_bytes()[..], &word.to_be_bytes()].concat();
         let ticket = self.cipher.encrypt(&[], &BinaryNumeralString::from_bytes_le(&plain));
-        (Ticket(six_bytes(ticket.ok())), home.0 >> HOME_BITS == 0)
+        (Ticket(six_bytes(ticket.ok())), !home.is_abroad())
     }
 
-    pub fn grant(&self, ticket: Ticket) -> Grant {
-        Grant { ticket, key: self.secret.tag(b"key", &ticket.0) }
+    pub fn grant(&self, ticket: Ticket, home: NodeId) -> Grant {
+        let page = Some((home.number() >> HOME_BITS) as u8).filter(|&page| page > 0);
+        Grant { ticket, key: self.secret.tag(b"key", &[&ticket.0, page.as_slice()].concat()) }
     }
 
     /// No caller can work it out.
@@ -81,13 +82,12 @@ impl Role {
         super::Key::derive(&self.secret, b"remark")
     }
 
-    pub fn mailbox_of(&self, ticket: Ticket) -> Mailbox {
+    /// One for each page. The true one is that whose key opens the call.
+    pub fn mailboxes_of(&self, ticket: Ticket) -> impl Iterator<Item = Mailbox> {
         let plain = self.cipher.decrypt(&[], &BinaryNumeralString::from_bytes_le(&ticket.0));
         let [high, low, word @ ..] = six_bytes(plain.ok());
-        Mailbox {
-            home: NodeId::numbered((u32::from_be_bytes(word) >> CHECK_BITS) as u16),
-            hint: u16::from_be_bytes([high, low]),
-        }
+        let homes = ((u32::from_be_bytes(word) >> CHECK_BITS) as u16..=u16::MAX).step_by(1 << HOME_BITS);
+        homes.map(move |home| Mailbox { home: NodeId::numbered(home), hint: u16::from_be_bytes([high, low]) })
     }
 
     /// What gateways know a mailbox's calls by.
@@ -105,4 +105,21 @@ impl Role {
 
 fn six_bytes(bits: Option<BinaryNumeralString>) -> [u8; 6] {
     bits.and_then(|bits| bits.to_bytes_le().try_into().ok()).expect("FF1 takes 48 bits, and gives as many")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_true_mailbox_has_a_tickets_key_at_any_home() {
+        let role = Role::new([1; 32]);
+        for number in [0, 4095, 4096, 4999, 64_999] {
+            let mailbox = Mailbox { home: NodeId::numbered(number), hint: 77 };
+            let (ticket, may_grant) = role.ticket_for(&Secret([2; 32]), mailbox);
+            let granted = role.grant(ticket, mailbox.home);
+            let keyed = role.mailboxes_of(ticket).filter(|it| role.grant(ticket, it.home) == granted);
+            assert_eq!((may_grant, Vec::from_iter(keyed)), (true, vec![mailbox]));
+        }
+    }
 }

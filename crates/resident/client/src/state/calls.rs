@@ -27,6 +27,8 @@ pub const ERASED_ROW: u64 = 5;
 pub const WITHHELD_ROW: u64 = 7;
 /// Only a restored app has it: the counted time of its first call since, if it has made one.
 pub const RESTORED_ROW: u64 = 9;
+/// The hints of the dispatchers who have been told our name.
+pub const HOLDERS_ROW: u64 = 12;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]

@@ -49,32 +49,32 @@ fn county(before: Outlook) -> World {
     world
 }
 
-fn draft(id: u64, text: &str) -> CallDraft {
+pub fn draft(id: u64, text: &str) -> CallDraft {
     let words = Body::pack(Class::Emergency, text.as_bytes());
     CallDraft { id: MessageId(id), words, name: "Ana".into(), position: None, follows: None }
 }
 
-fn press(world: &mut World, draft: CallDraft) -> Parcel {
+pub fn press(world: &mut World, draft: CallDraft) -> Parcel {
     world.apps[A].call(world.now, draft).unwrap();
     world.pump(A);
     world.take_one()
 }
 
 /// As a node sends it on from the first desk.
-fn moved(world: &World, parcel: &Parcel, to: usize) -> Parcel {
+pub fn moved(world: &World, parcel: &Parcel, to: usize) -> Parcel {
     let mut call = Call::of(&parcel.envelope).unwrap();
     call.note_tried(0);
     Parcel { envelope: call.readdress(&parcel.envelope, world.card(to).mailbox()), ..parcel.clone() }
 }
 
-fn events(world: &World, who: usize) -> impl DoubleEndedIterator<Item = &CallEvent> {
+pub fn events(world: &World, who: usize) -> impl DoubleEndedIterator<Item = &CallEvent> {
     world
         .history(who)
         .iter()
         .filter_map(|event| if let Event::Call(event) = event { Some(event) } else { None })
 }
 
-fn shown(world: &World, who: usize) -> Vec<ShownCall> {
+pub fn shown(world: &World, who: usize) -> Vec<ShownCall> {
     events(world, who)
         .filter_map(|event| if let CallEvent::Shown(call) = event { Some(*call.clone()) } else { None })
         .collect()

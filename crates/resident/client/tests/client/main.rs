@@ -15,6 +15,7 @@ mod forks;
 mod gap_times;
 mod lifetimes;
 mod lives;
+mod naming;
 mod order;
 mod people;
 mod random;

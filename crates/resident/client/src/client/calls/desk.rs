@@ -6,6 +6,7 @@ use bytes::Bytes;
 use harbor_bundle::app::Delivery;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox};
 use harbor_calls::{Marks, Name, Word};
+use harbor_region::NodeId;
 
 use super::sealing::{NONCES, unseal};
 use super::table::{Cause, Shown, name_of};
@@ -169,17 +170,20 @@ impl<S: Storage> Client<S> {
             if let Some(opened) = self.open_retold((index, role), whole)? {
                 return Ok(opened);
             }
-            let secret = match header {
-                CallHeader::Ticketed(ticket) => role.grant(ticket).secret(),
-                CallHeader::Keyed(public) => role.hear(public).ok_or(Discard::Unopened)?,
+            let open = |secret: Secret| Some((unseal(&Key::derive(&secret, CALL), clear, sealed)?, secret));
+            let opened = match header {
+                CallHeader::Ticketed(ticket) => role.mailboxes_of(ticket).find_map(|mailbox| {
+                    Some((open(role.grant(ticket, mailbox.home).secret())?, Some((mailbox, ticket))))
+                }),
+                CallHeader::Keyed(public) => {
+                    open(role.hear(public).ok_or(Discard::Unopened)?).map(|opened| (opened, None))
+                }
                 _ => return Err(Discard::Malformed),
             };
-            let Some((plain, form)) = unseal(&Key::derive(&secret, CALL), clear, sealed) else {
-                continue;
-            };
+            let Some((((plain, form), secret), ticketed)) = opened else { continue };
             let mut rest = &plain[..];
-            let (mailbox, ticket, keyed) = if let CallHeader::Ticketed(ticket) = header {
-                (role.mailbox_of(ticket), ticket, None)
+            let (mailbox, ticket, keyed) = if let Some((mailbox, ticket)) = ticketed {
+                (mailbox, ticket, None)
             } else {
                 let mailbox = ReturnAddress::take(&mut rest)?.mailbox;
                 let (ticket, may_grant) = role.ticket_for(&secret, mailbox);
@@ -209,7 +213,9 @@ impl<S: Storage> Client<S> {
                 caller.is_awaited |= name.is_none();
             })?;
         let answer = match keyed {
-            Some(true) if is_theirs => ToCaller::ShownAndGranted(self.calls.roles[role].grant(ticket)),
+            Some(true) if is_theirs => {
+                ToCaller::ShownAndGranted(self.calls.roles[role].grant(ticket, mailbox.home))
+            }
             _ if name.is_none() => ToCaller::ShownUnnamed,
             _ => ToCaller::Shown,
         };
@@ -225,7 +231,8 @@ impl<S: Storage> Client<S> {
     }
 
     fn nameless_number(&self, role: usize, ticket: Ticket) -> u64 {
-        NAMELESS | Ticket(self.calls.roles[role].grant(ticket).secret().tag(b"nameless", &[])).number()
+        NAMELESS
+            | Ticket(self.calls.roles[role].grant(ticket, NodeId(0)).secret().tag(b"nameless", &[])).number()
     }
 
     /// She has two numbers, with her name and without.

@@ -1,4 +1,4 @@
-//! What goes ahead of any call, while bytes are cheap: the caller's name to each dispatcher, and a ticket back.
+//! What goes ahead of any call, while bytes are cheap: the caller's name to [the nearest dispatchers](super::naming), and a ticket back.
 
 use std::ops::DerefMut;
 use std::time::Duration;
@@ -107,7 +107,7 @@ impl<S: Storage> Client<S> {
     }
 
     fn fingerprint(&self, name: &str) -> [u8; 16] {
-        let desks = Vec::from_iter(self.desks().iter().map(|desk| desk.key));
+        let desks = Vec::from_iter(self.near_desks().map(|desk| desk.key));
         let hash = blake3::hash(&wire::encode(&(self.call_key(), desks, name)));
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
@@ -144,14 +144,15 @@ impl<S: Storage> Client<S> {
         };
         if is_cheap && self.calls.enrol_at.is_some_and(|at| at - now <= 2 * LOOK_EVERY) {
             self.calls.enrol_at = Some(now + REPEAT_AFTER);
+            let desks = self.desks_to_tell()?;
             self.note_told()?;
-            let desks = Vec::from_iter(self.desks().iter().map(Mailbox::of));
             self.enrol_with(desks, Kind::Receipt, self.was_restored().then_some(Errand::Forgot))?;
         }
         Ok(())
     }
 
     fn note_told(&mut self) -> Result<Registration, Error> {
+        self.note_holders(&Vec::from_iter(self.near_desks().map(Mailbox::of)))?;
         let registration = self.registration()?;
         let registration = Registration {
             told: Some(self.fingerprint(&registration.name)),
@@ -176,6 +177,8 @@ impl<S: Storage> Client<S> {
                 .concat();
         let header = CallHeader::Enrolment(alias.public).encode();
         let sealed = Key::derive(&alias.secret, ENROLMENT).seal_loose(&header, 0, &plain);
+        let desks = Vec::from_iter(desks);
+        self.note_holders(&desks)?;
         for to in desks {
             self.stats.spend(Purpose::Enrolment, sealed.len());
             self.post(Envelope { to, kind, lifetime: Lifetime::DEFAULT, sealed: sealed.clone() }, None);
@@ -229,7 +232,7 @@ impl<S: Storage> Client<S> {
         if was_awaited && !name.is_empty() {
             self.tell(CallEvent::Named { caller: ticket.0.number(), name: name.clone() });
         }
-        Ok(Enrolled { grant: (is_theirs && ticket.1).then(|| self.calls.roles[role].grant(ticket.0)), name })
+        Ok(Enrolled { grant: (is_theirs && ticket.1).then(|| self.calls.roles[role].grant(ticket.0, mailbox.home)), name })
     }
 
     pub(super) fn receive_enrolled(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
@@ -267,7 +270,7 @@ impl<S: Storage> Client<S> {
     }
 }
 
-/// Leaves an app and these dispatchers as a day with the fiber up would. It is for setting up the lab: all must have
+/// Leaves an app and its [near dispatchers](Client::near_desks) as a day with the fiber up would. It is for setting up the lab: all must have
 /// the plan, and none a link. The dispatchers commit at their next `drive`.
 pub fn enrol<S: Storage>(
     app: &mut Client<S>,

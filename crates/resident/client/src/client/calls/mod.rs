@@ -13,6 +13,7 @@ mod enrolment;
 mod kin;
 mod letters;
 mod marking;
+mod naming;
 mod overdue;
 mod progress;
 mod recalling;

@@ -23,7 +23,7 @@ impl<S: Storage> Client<S> {
         Some(self.calls.roles.first()?.remark_key().seal_loose(&[], 0, &wire::encode(remark)))
     }
 
-    fn open_remark(&self, sealed: &[u8]) -> Option<Remark> {
+    pub(super) fn open_remark(&self, sealed: &[u8]) -> Option<Remark> {
         let plain = self.calls.roles.iter().find_map(|role| role.remark_key().open_loose(&[], 0, sealed))?;
         wire::decode(&plain).ok()
     }
@@ -82,6 +82,7 @@ impl<S: Storage> Client<S> {
                 {
                     self.tell(CallEvent::WithHolder { call: word })
                 }
+                Remark::Named { ticket, name } => self.take_name(&kept.call, ticket, name)?,
                 Remark::Holds { .. } | Remark::Unsaid(_) | Remark::Late => {}
             }
             kept.read.insert(print);

@@ -25,7 +25,7 @@ struct Opening {
     header: Vec<u8>,
     address: Vec<u8>,
     secret: Secret,
-    /// What a desk takes the name to be if the call has none.
+    /// What a near desk takes the name to be if the call has none.
     implied_name: Option<String>,
 }
 
@@ -58,6 +58,7 @@ impl<S: Storage> Client<S> {
         let Some(call_key) = self.call_key().filter(|_| !waiting.is_empty()) else { return Ok(()) };
         let Some(opening) = self.opening(call_key)? else { return Ok(()) };
         let may_have_forgotten = self.may_have_forgotten_calls(now)?;
+        let near = Vec::from_iter(self.near_desks().map(Mailbox::of));
         self.edit_calls(
             |call| waiting.contains(&call.draft.id),
             |client, call| {
@@ -69,7 +70,9 @@ impl<S: Storage> Client<S> {
                 // An earlier release gave it none, and each copy of that app's folder must make the same call of it.
                 let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
-                let mut text = client.text_of(now, call, nonce, &opening);
+                let implied_name =
+                    opening.implied_name.as_ref().filter(|it| it.is_empty() || near.contains(&to));
+                let mut text = client.text_of(now, call, nonce, implied_name);
                 if may_have_forgotten && text.follows.is_none() {
                     text.form = CallText::RESTORED;
                 }
@@ -139,7 +142,7 @@ impl<S: Storage> Client<S> {
         self.calls.own.values().find(|earlier| Some(earlier.draft.id) == call.draft.follows)
     }
 
-    fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, opening: &Opening) -> CallText {
+    fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, implied_name: Option<&String>) -> CallText {
         let (draft, gateway) = (&call.draft, self.away_at());
         CallText {
             form: CallText::USUAL,
@@ -147,7 +150,7 @@ impl<S: Storage> Client<S> {
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
             gateway,
-            name: Some(draft.name.clone()).filter(|name| opening.implied_name.as_ref() != Some(name)),
+            name: Some(draft.name.clone()).filter(|name| implied_name != Some(name)),
             position: draft.position.map(|spot| Fix::of(spot, call.pursuit.origin.or(self.origin()))),
             follows: self.followed_by(call).and_then(|earlier| Some(earlier.sealed.as_ref()?.call)),
             words: draft.words.clone(),
