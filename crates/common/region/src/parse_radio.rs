@@ -169,7 +169,7 @@ fn port(fields: Fields) -> Result<Port, FileError> {
             let names: Vec<_> = Wiring::hats().into_iter().map(|(name, _)| (name, name)).collect();
             Port::Hat(hat.word(&names)?.to_owned())
         }
-        [None, None, None, Some(wiring)] => Port::Spi(Wiring::parse(wiring)?),
+        [None, None, None, Some(wiring)] => Port::Spi(Wiring::parse(wiring)?.into()),
         _ => return Err(fields.error("a modem has one of \"device\", \"tcp\", \"hat\" and \"wiring\"")),
     })
 }

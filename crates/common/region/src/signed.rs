@@ -4,14 +4,16 @@
 //! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
 //! earlier operators' keys and any lifetime and treaties, and then the operator's Ed25519 signature over all of that.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
+use serde::Deserialize;
 
 use crate::plan::{Dispatch, Past};
-use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
+use crate::{Channel, FileError, Link, Node, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
 /// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
@@ -108,6 +110,43 @@ impl OperatorKey {
     }
 }
 
+/// A plan whose signature holds, and whose region is yet to be decoded.
+struct Verified<'a> {
+    version: u8,
+    succession: Succession,
+    revocations: BTreeSet<(NodeId, Option<u32>)>,
+    body: &'a [u8],
+}
+
+impl<'a> Verified<'a> {
+    fn of(bytes: &'a [u8], founder: &OperatorId) -> Result<Self, PlanError> {
+        let (signed, signature) = bytes.split_last_chunk().ok_or(PlanError::NotAPlan)?;
+        let (version, _, body) = split_header(signed)?;
+        let (handovers, body) = match version {
+            1 | 2 => (Vec::new(), body),
+            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Signature)?,
+        };
+        let succession = Succession::check(*founder, handovers)?;
+        succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
+        let (revocations, body) = match version {
+            ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
+            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
+        };
+        Ok(Self { version, succession, revocations, body })
+    }
+}
+
+/// Is read as a node is, and takes no room.
+#[derive(Deserialize)]
+#[serde(from = "Node")]
+struct SkippedNode;
+
+impl From<Node> for SkippedNode {
+    fn from(_: Node) -> Self {
+        Self
+    }
+}
+
 impl Plan {
     pub fn load(path: &Path, founder: &OperatorId) -> Result<Self, FileError> {
         Ok(Self::load_signed(path, founder)?.1)
@@ -124,18 +163,7 @@ impl Plan {
 
     /// `founder` is the region's first key. Signatures are checked before the region is decoded.
     pub fn open(bytes: &[u8], founder: &OperatorId) -> Result<Self, PlanError> {
-        let (signed, signature) = bytes.split_last_chunk().ok_or(PlanError::NotAPlan)?;
-        let (version, _, body) = split_header(signed)?;
-        let (handovers, body) = match version {
-            1 | 2 => (Vec::new(), body),
-            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Signature)?,
-        };
-        let succession = Succession::check(*founder, handovers)?;
-        succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
-        let (revocations, body) = match version {
-            ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
-            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
-        };
+        let Verified { version, succession, revocations, body } = Verified::of(bytes, founder)?;
         let with_defaults = |old| (old, Past::default(), Dispatch::default());
         let ((serial, region, keys), past, dispatch) = match version {
             1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
@@ -162,6 +190,17 @@ impl Plan {
         (plan.serial, plan.succession, plan.past, plan.dispatch) = (serial, succession, past, dispatch);
         plan.past.revocations = revocations;
         Ok(plan)
+    }
+
+    /// Only a plan's serial and channels, which take a small part of its memory.
+    pub fn open_channels(bytes: &[u8], founder: &OperatorId) -> Result<(u64, Vec<Channel>), PlanError> {
+        let Verified { version, body, .. } = Verified::of(bytes, founder)?;
+        if version == 1 {
+            return Self::open(bytes, founder).map(|plan| (plan.serial, plan.region.channels));
+        }
+        let (serial, .., channels): (u64, &str, Vec<SkippedNode>, Vec<Link>, _) =
+            postcard::from_bytes(body).map_err(|_| PlanError::Malformed)?;
+        Ok((serial, channels))
     }
 
     /// Whether this plan is newer than `current`, and not by a key that `current` has done away with.

@@ -48,7 +48,7 @@ pub enum Port {
     Tcp(String),
     /// An SX1262 on a board that [`Wiring::hats`] names.
     Hat(String),
-    Spi(Wiring),
+    Spi(Box<Wiring>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

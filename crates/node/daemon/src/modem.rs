@@ -1,11 +1,12 @@
 //! Joins one modem's thread to the node, and says what is wrong with the modem.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use harbor_driver::{DutyFile, Notice};
 use harbor_modem::{ModemCommand, ModemEvent, ReceiverFault};
-use harbor_region::{Channel, ChannelId, Region, Wiring};
+use harbor_region::{Channel, ChannelId, Plan, Wiring};
 use harbor_stack::Input;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -101,13 +102,17 @@ async fn pass_on(
 
 /// Gives each channel that names no modem the kind that its members have, or else the kind in this
 /// node's configuration, so that the radio carrier knows what it works with. Checks each modem too.
-pub(crate) fn equip(region: &mut Region, config: &Config, path: &Path) -> anyhow::Result<()> {
-    region.infer_modems();
-    for channel in &mut region.channels {
+/// The plan is copied only if a channel names no kind of modem.
+pub(crate) fn equip(plan: &mut Arc<Plan>, config: &Config, path: &Path) -> anyhow::Result<()> {
+    if plan.region.channels.iter().any(|channel| channel.radio.modem.is_none()) {
+        Arc::make_mut(plan).region.infer_modems();
+    }
+    for index in 0..plan.region.channels.len() {
+        let channel = &plan.region.channels[index];
         let Some(modem) = config.modem.get(&channel.name) else { continue };
         check(modem, channel).with_context(|| format!("{}: modem {:?}", path.display(), channel.name))?;
         if channel.radio.modem.is_none() {
-            *channel = modem.tuned(channel);
+            Arc::make_mut(plan).region.channels[index] = modem.tuned(channel);
         }
     }
     Ok(())

@@ -30,6 +30,16 @@ impl Opened {
         Ok(Self { signed: signed.into(), plan: plan.into() })
     }
 
+    /// A plan is large, so one that is among those `held` is shared.
+    fn load_beside<'a>(
+        mut held: impl Iterator<Item = &'a Self>,
+        path: &Path,
+        operator: &OperatorId,
+    ) -> Option<Self> {
+        let signed = fs::read(path).ok()?;
+        held.find(|it| it.signed == signed).cloned().or_else(|| Self::new(signed.into(), operator).ok())
+    }
+
     fn may_replace(&self, old: &Self) -> Result<(), PlanError> {
         if self.signed == old.signed { Ok(()) } else { self.plan.succeeds(&old.plan) }
     }
@@ -61,7 +71,7 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
         Ok(Chosen { installed: Some(running.clone()), running, fault: None, passed_on: None })
     };
     // The copy is signed, so unlike the bare serial it can't be damaged into a lie.
-    let Ok(kept) = Opened::load(&spare::plan(&config.data), operator) else {
+    let Some(kept) = Opened::load_beside(offered.iter(), &spare::plan(&config.data), operator) else {
         // The serials of a region that has been founded anew owe nothing to the old one's.
         let current =
             recorded(&spare::serial(&config.data)).filter(|_| !is_of_another_region(&config.data, operator));
@@ -111,10 +121,7 @@ impl Chosen {
     /// The plan that the configuration was written for, if the node has it. `last` is the answer before a reload.
     pub fn basis(&self, config: &Config, key: &KeyFile, last: Option<&Opened>) -> Option<Opened> {
         let held = || [self.installed.as_ref(), Some(&self.running)].into_iter().flatten();
-        let load = |path: PathBuf| {
-            let signed = fs::read(&path).ok()?;
-            held().find(|it| it.signed == signed).cloned().or_else(|| Opened::load(&path, &key.operator).ok())
-        };
+        let load = |path: PathBuf| Opened::load_beside(held(), &path, &key.operator);
         let on_disk = [spare::basis(&config.data), config.region.clone()].into_iter().filter_map(load);
         let mut candidates = last.cloned().into_iter().chain(on_disk).chain(held().cloned());
         if let Some(serial) = config.for_plan {

@@ -113,7 +113,7 @@ impl Setup {
     ) -> anyhow::Result<Self> {
         let (path, mut config, KeyFile { node, keys, operator }) =
             (&files.path, files.config.clone(), files.key.clone());
-        let mut plan = Plan::clone(&chosen.running.plan);
+        let mut plan = chosen.running.plan.clone();
         let id = plan.node_with(&keys).with_context(|| {
             format!("{} has no node with the key of {node:?}, or has revoked it", config.region.display())
         })?;
@@ -124,7 +124,9 @@ impl Setup {
         {
             bail!("{}: {node:?} has no {what} named {name:?}", path.display());
         }
-        adoption.iter().for_each(|adoption| adoption.apply(&mut plan));
+        if let Some(adoption) = adoption.as_ref().filter(|it| !it.fallbacks.is_empty()) {
+            adoption.apply(Arc::make_mut(&mut plan));
+        }
         let fitting =
             Fitting { config: &config, me: id, basis: basis.map(|it| &it.plan.region), region: &plan.region };
         let (dial, foreign, modems) = (fitting.dial(), fitting.foreign(), fitting.modems());
@@ -132,15 +134,12 @@ impl Setup {
             (plan.region.channels[id.index()].name.clone(), modem.clone())
         };
         config.modem = modems.iter().map(named).collect();
-        modem::equip(&mut plan.region, &config, path)?;
+        modem::equip(&mut plan, &config, path)?;
         let (plan, atlas) = match current {
             Some(old) if old.plan.serial == plan.serial && old.plan.region == plan.region => {
                 (old.plan.clone(), old.atlas.clone())
             }
-            _ => {
-                let plan = Arc::new(plan);
-                (plan.clone(), Arc::new(Atlas::new(&plan)))
-            }
+            _ => (plan.clone(), Arc::new(Atlas::new(&plan))),
         };
         Ok(Self {
             dial,

@@ -81,9 +81,9 @@ pub(crate) struct Rollout {
     refusal: Option<String>,
 }
 
-/// Each was checked as it came.
-fn reopen(signed: &[u8]) -> Option<Plan> {
-    Plan::open(signed, &OperatorId::claimed_by(signed).ok()?).ok()
+/// A plan's serial and channels. Each was checked as it came.
+fn reopen(signed: &[u8]) -> Option<(u64, Vec<Channel>)> {
+    Plan::open_channels(signed, &OperatorId::claimed_by(signed).ok()?).ok()
 }
 
 impl Rollout {
@@ -102,7 +102,7 @@ impl Rollout {
 
     /// The channels of the plan that runs, with those on trial as they were before.
     fn worked(&self) -> Option<Vec<Channel>> {
-        let channels = (0..).map(ChannelId).zip(reopen(self.running.as_ref()?)?.region.channels);
+        let channels = (0..).map(ChannelId).zip(reopen(self.running.as_ref()?)?.1);
         Some(channels.map(|(id, new)| self.trials.get(&id).map_or(new, |trial| trial.old.clone())).collect())
     }
 
@@ -112,14 +112,16 @@ impl Rollout {
             return;
         }
         let worked = self.restored.take().or_else(|| self.worked());
-        let worked = worked.or_else(|| Some(reopen(&installed?)?.region.channels));
+        let worked = worked.or_else(|| Some(reopen(&installed?)?.1));
         (self.running, self.has_news) = (Some(signed.clone()), true);
-        let Some((worked, new)) = worked.and_then(|worked| Some((worked, reopen(&signed)?))) else { return };
-        self.waiting
-            .take_if(|(_, waiting)| reopen(waiting).is_none_or(|waiting| waiting.serial <= new.serial));
+        let Some((worked, (serial, channels))) = worked.and_then(|worked| Some((worked, reopen(&signed)?)))
+        else {
+            return;
+        };
+        self.waiting.take_if(|(_, waiting)| reopen(waiting).is_none_or(|waiting| waiting.0 <= serial));
         self.trials.clear();
-        for (id, old) in retuned(self.me, &worked, &new.region.channels) {
-            if new.region.channels[id.index()].members.contains(&self.me) {
+        for (id, old) in retuned(self.me, &worked, &channels) {
+            if channels[id.index()].members.contains(&self.me) {
                 let old = old.clone();
                 let changes_at = Some(now + SPELL);
                 self.trials.insert(
@@ -147,7 +149,7 @@ impl Rollout {
             self.refusal = Some(format!("plan {} has come, and is not taken up: {fault}", new.serial));
             return;
         }
-        let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.region.channels);
+        let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.1);
         let retunes = parts_neighbours(self.me, &old, &new.region.channels);
         self.waiting = Some((now + if retunes { PASS_ON_BEFORE_RETUNING } else { PASS_ON }, signed));
     }
