@@ -20,8 +20,10 @@ use crate::air::{self, Air};
 use crate::record::{Record, brief};
 use crate::wire::{self, Cipher, Item};
 
-/// How often a node makes a record, and so how often its links carry one.
+/// How often a node makes a record.
 const RECORD_EVERY: Duration = Duration::from_secs(60);
+/// However large the region, a link carries at most so many in that time that are no news.
+const ROUTINE_RECORDS: usize = 1024;
 /// Whoever has missed this many turns is overdue.
 const PATIENCE_TURNS: u32 = 3;
 /// A record may be a minute old when it is said, which counts where turns are short.
@@ -95,6 +97,8 @@ pub struct Board {
     /// Until it has one, the board says nothing.
     own: Option<Record>,
     next_record: Option<Instant>,
+    /// How many of its own records in a row were no news, and were not given to links.
+    skipped: u32,
     /// Those that are up.
     links: BTreeMap<PortId, Link>,
     airs: Vec<Air>,
@@ -142,6 +146,7 @@ impl Board {
             entries,
             own,
             next_record,
+            skipped: 0,
             links,
             airs,
             next_tick: now,
@@ -172,7 +177,12 @@ impl Board {
             let ports = self.graph.ports_of(self.me).iter().filter(|&&port| self.graph.is_metered(port));
             self.airs = ports.map(|&port| Air::new(now, &self.graph, port, self.rng.random())).collect();
         }
-        let is_news = self.own.replace(record).is_some_and(|old| old.gist() != record.gist());
+        let old = self.own.replace(record);
+        let is_news = old.is_some_and(|old| old.gist() != record.gist());
+        let is_routine = !is_news
+            && old.is_some_and(|old| {
+                (old.links_down, old.emergencies) == (record.links_down, record.emergencies)
+            });
         let (serial, edition) = match self.entries.get(&self.me) {
             Some(old) => (old.serial.wrapping_add(1), (old.edition + u8::from(is_news)) % 4),
             None => (self.rng.random(), 0),
@@ -187,7 +197,16 @@ impl Board {
             record,
             overdue_after: Duration::ZERO,
         };
-        self.keep(self.me, entry, None);
+        if is_routine && self.skipped + 1 < records_a_turn(&self.graph) {
+            self.skipped += 1;
+            self.entries.insert(
+                self.me,
+                Entry { overdue_after: overdue_after(&self.graph, self.me, &entry), ..entry },
+            );
+        } else {
+            self.keep(self.me, entry, None);
+            self.skipped = 0;
+        }
         self.next_record = Some(now + RECORD_EVERY);
     }
 
@@ -441,8 +460,13 @@ fn is_window(graph: &Graph, port: PortId) -> bool {
     matches!(graph.segment(port).capacity, Capacity::Unmetered { window: Some(_), .. })
 }
 
+/// Links are given at least one in so many of a node's records.
+fn records_a_turn(graph: &Graph) -> u32 {
+    graph.plan().region.nodes.len().div_ceil(ROUTINE_RECORDS) as u32
+}
+
 fn overdue_after(graph: &Graph, node: NodeId, entry: &Entry) -> Duration {
     let ports = graph.ports_of(node).iter().filter(|&&port| entry.by_radio && graph.is_metered(port));
     let by_air = ports.map(|&port| (PATIENCE_TURNS * air::period(graph, port)).max(LEAST_AIR_PATIENCE));
-    by_air.max().unwrap_or(PATIENCE_TURNS * RECORD_EVERY)
+    by_air.max().unwrap_or(PATIENCE_TURNS * records_a_turn(graph) * RECORD_EVERY)
 }

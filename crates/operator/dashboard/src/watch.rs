@@ -94,7 +94,11 @@ impl Watch {
             return Ok(());
         }
         self.asked_all = Some(Instant::now());
-        let nodes = self.plan.region.nodes.iter().filter(|node| !node.revoked);
+        // A gateway that links join to the source has the same reports, and to ask them all would cost their square.
+        let known =
+            sightings(&Wiring::new(&self.plan, &self.earlier), self.answers.first().filter(|_| has_source));
+        let apart = known.iter().filter(|it| !(it.is_linked() && it.has_latest_plan));
+        let nodes = apart.map(|it| self.plan.region.node(it.node)).filter(|node| !node.revoked);
         let others = self.ask(nodes.filter_map(app_address).collect()).await;
         let usual = self.answers.first().filter(|_| !is_lost).cloned();
         let mut answers = match others {

@@ -12,7 +12,7 @@ use super::wiring::links_of;
 
 const LOW_BATTERY_PERCENT: u8 = 25;
 const FULL_PERCENT: u8 = 90;
-/// A report by link is overdue at this age. One by radio may rightly be older, but says less of the present.
+/// A report by radio may rightly be older than this, but then says less of the present.
 const PRESENT: Duration = Duration::from_secs(180);
 /// No report that is over six hours old is passed on by radio, so by twice that a newer one should have come.
 pub const LONGEST_JOURNEY: Duration = Duration::from_secs(12 * 3600);
@@ -145,7 +145,7 @@ impl Sighting {
             State::Old => "old news",
             State::Late => "late",
             State::BetweenWindows => "no window",
-            State::Up if self.age > Some(PRESENT) => "was up",
+            State::Up if self.by_radio && self.age > Some(PRESENT) => "was up",
             State::Up => "up",
         }
     }
