@@ -1,11 +1,12 @@
 //! The order of the work: judge the region as it is, design or grow a better one, and judge that.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use harbor_draw::words::counted;
 use harbor_region::{Antenna, Channel, NodeId, NodeKind, Region, Survey};
-use harbor_setup::{Isolation, add_addresses, add_modems, fill_in, groups_without_fiber};
+use harbor_setup::{Isolation, add_addresses, add_modems, channels_of_draft, fill_in, groups_without_fiber};
 
 use crate::design::{Ladder, design};
 use crate::floor::Floor;
@@ -248,15 +249,19 @@ fn losses_in(bench: &Bench, region: &Region, demand: &Demand) -> anyhow::Result<
     Ok(losses)
 }
 
-/// A list of sites that names no channels is imported with one that they all share. That is only a
+/// A list of sites that names no channels is imported with as few as can hold them all. That is only a
 /// start, so the planner replaces it.
 fn is_draft(ground: &Ground) -> bool {
     let region = ground.region();
     let mut homes = ground.live_sites().filter(|&site| region.node(site).kind != NodeKind::Relay);
-    let [only] = &region.channels[..] else { return false };
+    let members = BTreeSet::from_iter(region.channels.iter().flat_map(|channel| &channel.members));
+    if region.channels.len() != channels_of_draft(members.len()) {
+        return false;
+    }
     // With shorter hops than the draft's, a design could connect fewer sites than it does.
-    let may_match = ground.options.radio_km.is_none_or(|km| only.range_km.is_some_and(|range| km >= range));
-    ground.options.retune.is_none() && may_match && homes.all(|site| only.members.contains(&site))
+    let may_match =
+        ground.options.radio_km.is_none_or(|km| region.channels[0].range_km.is_some_and(|range| km >= range));
+    ground.options.retune.is_none() && may_match && homes.all(|site| members.contains(&site))
 }
 
 /// Plays the storm of `whole` on `region` on one core, while `work` has the bench `short` with the others.

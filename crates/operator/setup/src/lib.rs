@@ -24,7 +24,7 @@ pub use edit::RegionFile;
 pub use equip::{add_addresses, add_modems, fill_in, most_modems};
 pub use export::to_geojson;
 pub use graph::{Isolation, groups_without_fiber};
-pub use import::{Encoding, ImportOptions, Imported, import};
+pub use import::{Encoding, ImportOptions, Imported, channels_of_draft, import};
 pub use law::{Excess, excesses};
 pub use loopback::on_loopback;
 pub use spectrum::{on_free_frequency, reach_km};

@@ -49,6 +49,18 @@ fn the_sample_county_can_work_in_each_band_and_on_loopback() {
 }
 
 #[test]
+fn more_sites_than_a_channel_holds_are_still_all_joined() {
+    let row = |n: u32| {
+        format!("s{n},{},{},radio\n", 35.0 + f64::from(n % 40) / 60.0, f64::from(n / 40) / 50.0 - 83.0)
+    };
+    let list = format!("name,latitude,longitude,kind\n{}", String::from_iter((0..5000).map(row)));
+    let region =
+        imported("csv", list, &ImportOptions { band: Band::Us915, ..OPTIONS }).unwrap().survey.region;
+    let groups = harbor_setup::groups_without_fiber(&region);
+    assert!(region.channels.len() == 2 && groups.iter().all(|&group| group == groups[0]));
+}
+
+#[test]
 fn a_sheet_as_people_save_it_reads_like_a_clean_one() {
     let clean = survey("csv", CLEAN);
     assert_eq!(clean.positions[1], Position { latitude: 41.525, longitude: -70.725 });

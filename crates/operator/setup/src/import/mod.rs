@@ -18,6 +18,7 @@ use harbor_region::{Antenna, Band, FileError, Medium, ModemKind, Region, Survey}
 use self::columns::Column;
 use self::sheet::Sheet;
 pub(crate) use self::wiring::OWN_WIFI;
+pub use self::wiring::channels_of_draft;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ImportOptions {

@@ -20,6 +20,8 @@ use crate::tunings::default_tuning;
 /// What every node takes on a Wi-Fi network of its own.
 pub const OWN_WIFI: Ipv4Addr = Ipv4Addr::new(10, 73, 0, 1);
 const ONE_CHANNEL: &str = "mesh";
+/// Where one channel can't hold all sites, so many are on both of two that meet.
+const SEAM_SITES: usize = 64;
 const ASSUMED_LOSS: f64 = 0.05;
 const FRAME_BYTES: usize = 200;
 
@@ -95,11 +97,8 @@ pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions
             }
         }
     }
-    if !is_stated && channels.first().is_some_and(|only| only.members.len() > Channel::MOST_MEMBERS) {
-        return Err(format!(
-            "one channel can have only {} sites, so add a column \"channels\" that names each site's",
-            Channel::MOST_MEMBERS
-        ));
+    if let Some(only) = channels.pop_if(|only| !is_stated && only.members.len() > Channel::MOST_MEMBERS) {
+        channels = in_strips(region, only);
     }
     channels.sort_by_key(|channel| std::cmp::Reverse(channel.members.len()));
     for mut channel in channels {
@@ -114,6 +113,29 @@ pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions
     share_duty(region);
     add_modems(region);
     Ok(())
+}
+
+/// Cuts a channel of too many sites into equal strips across the region's length. Each shares a seam with the next.
+fn in_strips(region: &Region, mut whole: Channel) -> Vec<Channel> {
+    let km = |site, axis: usize| [region.node(site).x_km, region.node(site).y_km][axis];
+    let extent = |axis| {
+        let all = whole.members.iter().map(|&site| km(site, axis));
+        all.clone().fold(f64::MIN, f64::max) - all.fold(f64::MAX, f64::min)
+    };
+    let (axis, mut sites) = (usize::from(extent(1) > extent(0)), std::mem::take(&mut whole.members));
+    sites.sort_by(|&a, &b| km(a, axis).total_cmp(&km(b, axis)));
+    let step = sites.len().div_ceil(channels_of_draft(sites.len()));
+    let strip = |(index, first): (usize, usize)| Channel {
+        name: format!("{} {}", whole.name, index + 1),
+        members: sites[first..].iter().copied().take(step + SEAM_SITES).collect(),
+        ..whole.clone()
+    };
+    (0..sites.len()).step_by(step).enumerate().map(strip).collect()
+}
+
+/// How many a list of so many sites is given, if it names none.
+pub fn channels_of_draft(sites: usize) -> usize {
+    if sites <= Channel::MOST_MEMBERS { 1 } else { sites.div_ceil(Channel::MOST_MEMBERS - SEAM_SITES) }
 }
 
 fn channel(name: &str, options: &ImportOptions) -> Channel {

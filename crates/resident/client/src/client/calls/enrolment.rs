@@ -232,7 +232,10 @@ impl<S: Storage> Client<S> {
         if was_awaited && !name.is_empty() {
             self.tell(CallEvent::Named { caller: ticket.0.number(), name: name.clone() });
         }
-        Ok(Enrolled { grant: (is_theirs && ticket.1).then(|| self.calls.roles[role].grant(ticket.0, mailbox.home)), name })
+        Ok(Enrolled {
+            grant: (is_theirs && ticket.1).then(|| self.calls.roles[role].grant(ticket.0, mailbox.home)),
+            name,
+        })
     }
 
     pub(super) fn receive_enrolled(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
