@@ -1,11 +1,11 @@
 //! Puts each join on a channel: one that it shares with others, or a new one on a free frequency.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use harbor_region::{Antenna, NodeId};
 use harbor_setup::{Setting, most_modems};
 
-use super::load::Net;
+use super::load::{Bounds, Net};
 use super::sites::{Hop, Sites};
 use super::tree::{Join, Tree};
 use crate::ground::INTERFERENCE_REACH;
@@ -18,6 +18,8 @@ pub struct Channels<'a> {
     /// What one unit of [`Net::strain`]'s sum is worth in money.
     worth: f64,
     pub nets: Vec<Net>,
+    /// Of each net.
+    settings: Vec<Option<Setting>>,
     /// The joins for which there was no lawful channel.
     pub unplaced: usize,
     /// By node.
@@ -30,7 +32,8 @@ type Way = (usize, [NodeId; 2]);
 impl<'a> Channels<'a> {
     pub fn of(sites: &'a Sites, tree: &Tree, worth: f64) -> Self {
         let nets_at = vec![Vec::new(); tree.island_of.len()];
-        let mut channels = Self { sites, worth, nets: Vec::new(), unplaced: 0, nets_at };
+        let mut channels =
+            Self { sites, worth, nets: Vec::new(), settings: Vec::new(), unplaced: 0, nets_at };
         let mut placed = Vec::new();
         for join in in_order(tree) {
             match channels.best_way(join, join.texts, &[]) {
@@ -68,7 +71,8 @@ impl<'a> Channels<'a> {
             own.extend((!own.contains(&index)).then_some(index));
         }
         self.nets.resize_with(self.nets.len().max(index + 1), Net::default);
-        self.nets[index] = net;
+        self.settings.resize(self.nets.len(), None);
+        (self.settings[index], self.nets[index]) = (self.setting(&net), net);
     }
 
     fn has_room(&self, site: NodeId) -> bool {
@@ -105,9 +109,9 @@ impl<'a> Channels<'a> {
                     last_duty = duty;
                 }
             }
-            let in_use = self.nets.iter().enumerate();
-            let scarce = in_use.filter(|(_, net)| last_duty != Some(1.0) && self.is_near(net, hop));
-            scarce.for_each(|(index, net)| consider(index, net, hop));
+            if last_duty != Some(1.0) {
+                self.nets_near(hop).for_each(|(index, net)| consider(index, net, hop));
+            }
         }
         options.sort_by(|a, b| a.0.total_cmp(&b.0));
         options.into_iter().find(|(_, way, net)| self.is_clear(way.0, net)).map(|(_, way, net)| (way, net))
@@ -115,6 +119,7 @@ impl<'a> Channels<'a> {
 
     fn with_hop(&self, mut net: Net, hop: &Hop, texts: f64) -> Net {
         net.carry(hop.ends, texts);
+        net.bounds = net.bounds.with(self.sites.ground.region(), hop.ends);
         let kept = self.sites.spectrum.frequencies[net.frequency].kept_range(hop.antenna);
         net.stretch = net.stretch.max(hop.stretch * kept);
         net.antenna = Some(Antenna::strongest(net.antenna.into_iter().chain([hop.antenna]).map(Some)));
@@ -123,11 +128,15 @@ impl<'a> Channels<'a> {
         net
     }
 
-    fn is_near(&self, net: &Net, hop: &Hop) -> bool {
-        let reach = INTERFERENCE_REACH * net.stretch.max(hop.stretch).max(1.0);
-        net.members
-            .iter()
-            .any(|member| hop.ends.iter().any(|&end| self.sites.ground.stretch([member.0, end]) <= reach))
+    fn nets_near(&self, hop: &Hop) -> impl Iterator<Item = (usize, &Net)> {
+        let ground = self.sites.ground;
+        let bounds = Bounds::default().with(ground.region(), hop.ends);
+        self.nets.iter().enumerate().filter(move |(_, net)| {
+            let reach = INTERFERENCE_REACH * net.stretch.max(hop.stretch).max(1.0);
+            let is_near = |site| hop.ends.iter().any(|&end| ground.stretch([site, end]) <= reach);
+            !net.bounds.is_beyond(&bounds, reach * self.sites.longest_range_km)
+                && net.members.iter().any(|member| is_near(member.0))
+        })
     }
 
     /// Whether it jams no other channel, and gives no site a second modem under one limit on duty.
@@ -140,16 +149,22 @@ impl<'a> Channels<'a> {
                 && sub_band.is_some()
                 && sub_band == frequencies[self.nets[other].frequency].sub_band
         };
-        let jams = |other: &Net| {
-            self.setting(other).filter(|theirs| theirs.overlaps(&own.tuning)).is_some_and(|theirs| {
+        let jams = |other: &Net, setting: &Option<Setting>| {
+            setting.as_ref().is_some_and(|theirs| {
                 let reach = INTERFERENCE_REACH * own.reach.max(theirs.reach);
                 let range_km = INTERFERENCE_REACH * net.longest_hop_km.max(other.longest_hop_km);
                 let mut pairs = net.members.iter().flat_map(|a| other.members.iter().map(|b| [a.0, b.0]));
-                pairs.any(|ends| ground.km(ends) <= range_km || ground.stretch(ends) <= reach)
+                !net.bounds.is_beyond(&other.bounds, range_km.max(reach * self.sites.longest_range_km))
+                    && theirs.overlaps(&own.tuning)
+                    && pairs.any(|ends| ground.km(ends) <= range_km || ground.stretch(ends) <= reach)
             })
         };
         !net.members.iter().flat_map(|member| &self.nets_at[member.0.index()]).any(shares_duty)
-            && !self.nets.iter().enumerate().any(|(other, net)| other != index && jams(net))
+            && !self
+                .nets
+                .iter()
+                .enumerate()
+                .any(|(other, net)| other != index && jams(net, &self.settings[other]))
     }
 
     /// Shares a join's texts among more hops, for as long as each pays for its modems.
@@ -160,11 +175,13 @@ impl<'a> Channels<'a> {
             if waits <= self.sites.ground.options.prices.modem {
                 return;
             }
-            let (count, before) = (ways.len() as f64, self.total_cost());
+            let relieved = BTreeSet::from_iter(ways.iter().map(|way| way.0));
+            let cost = |this: &Self| relieved.iter().map(|&index| this.cost(&this.nets[index])).sum::<f64>();
+            let (count, before) = (ways.len() as f64, cost(self));
             let (share, relief) = (join.texts / (count + 1.0), join.texts / count / (count + 1.0));
             ways.iter().for_each(|way| self.nets[way.0].carry(way.1, -relief));
             let total = |(way, net): &(Way, Net)| {
-                self.total_cost() + self.cost(net) - self.nets.get(way.0).map_or(0.0, |old| self.cost(old))
+                cost(self) + self.cost(net) - self.nets.get(way.0).map_or(0.0, |old| self.cost(old))
             };
             let Some((way, net)) = self.best_way(join, share, &ways).filter(|best| total(best) < before)
             else {

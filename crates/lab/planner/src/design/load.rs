@@ -1,7 +1,7 @@
 //! A channel in the making, and a guess at how it would fare in the storm.
 
 use harbor_generate::BURST;
-use harbor_region::{Antenna, Channel, NodeId, Permit};
+use harbor_region::{Antenna, Channel, NodeId, Permit, Region};
 use harbor_setup::{Setting, Spectrum};
 
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
@@ -30,6 +30,33 @@ pub struct Net {
     /// The lowest of its members'.
     pub permit: Option<Permit>,
     pub longest_hop_km: f64,
+    pub bounds: Bounds,
+}
+
+/// The least and the most kilometres of some sites, east and north.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds([[f64; 2]; 2]);
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self([[f64::INFINITY, f64::NEG_INFINITY]; 2])
+    }
+}
+
+impl Bounds {
+    pub fn with(mut self, region: &Region, ends: [NodeId; 2]) -> Self {
+        for node in ends.map(|end| region.node(end)) {
+            for ([least, most], km) in self.0.iter_mut().zip([node.x_km, node.y_km]) {
+                (*least, *most) = (least.min(km), most.max(km));
+            }
+        }
+        self
+    }
+
+    /// If so, every site of the one is farther than this from every site of the other.
+    pub fn is_beyond(&self, other: &Self, km: f64) -> bool {
+        self.0.iter().zip(&other.0).any(|(own, other)| own[0] - other[1] > km || other[0] - own[1] > km)
+    }
 }
 
 impl Net {

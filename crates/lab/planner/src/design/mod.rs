@@ -128,7 +128,9 @@ fn rungs(sites: &Sites) -> Vec<Layout> {
     } else {
         search(&sites.graded_wifi())
     };
-    rungs.extend(search(&Vec::from_iter(rungs.iter().map(|rung| rung.wifi.clone()))));
+    let mut results = Vec::from_iter(rungs.iter().map(|rung| rung.wifi.clone()));
+    results.dedup();
+    rungs.extend(search(&results));
     let fewest_parts = rungs.iter().map(|rung| rung.parts).min();
     rungs.retain(|rung| Some(rung.parts) == fewest_parts);
     rungs.sort_by(|a, b| a.price.total_cmp(&b.price).then(a.waits.total_cmp(&b.waits)));

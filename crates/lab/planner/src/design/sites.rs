@@ -23,6 +23,8 @@ pub struct Sites<'a> {
     pub hops: Vec<Hop>,
     /// The shortest Wi-Fi links that join all that Wi-Fi can.
     pub shortest_wifi: Vec<[NodeId; 2]>,
+    /// No two sites hear each other farther apart at the default tuning.
+    pub longest_range_km: f64,
     /// Both ways together.
     pub demand: Vec<([NodeId; 2], f64)>,
 }
@@ -60,7 +62,9 @@ impl<'a> Sites<'a> {
         for site in ground.live_sites() {
             let others = ground.live_sites().map(|other| [site, other]);
             let mut near = Vec::from_iter(others.filter_map(|ends| Some((stretch(ends)?, ends))));
-            near.sort_by(|a, b| a.0.total_cmp(&b.0));
+            if near.len() > NEIGHBOURS {
+                near.select_nth_unstable_by(NEIGHBOURS, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+            }
             pairs.extend(near.into_iter().take(NEIGHBOURS).map(|(_, ends)| ends));
         }
         pairs.iter_mut().for_each(|ends| ends.sort_unstable());
@@ -73,6 +77,8 @@ impl<'a> Sites<'a> {
             spectrum,
             is_needed: region.node_ids().map(|site| ground.is_needed(site)).collect(),
             hops,
+            longest_range_km: spectrum.range_km
+                * ground.live_sites().map(|site| ground.advantage([site; 2])).fold(1.0, f64::max),
             shortest_wifi: forest(&|ends| ground.can_have_wifi(ends).then(|| ground.km(ends))),
             demand: texts.into_iter().collect(),
             island_of,
