@@ -7,7 +7,7 @@
 //!
 //! Dates count only near a fork or a restore, so no clock can disturb a conversation that has had neither.
 
-use super::{Come, Entry, Line, Log};
+use super::{Come, Entry, Line, Log, What};
 use crate::wire::Mark;
 
 /// So many drafts may be dropped in one life and sent in another, and their marks still order the rest.
@@ -77,10 +77,7 @@ impl Log {
             let is_likelier = |it: &Line| {
                 it.last < number && it.come().is_some_and(|it| it.written.is_likely_before(&come.written))
             };
-            // Nothing more is to be sent for a gap that is not shown, so an age is evidence enough there.
-            let is_outlived = lines[gap].pos.is_none()
-                && child_of(gap).is_some_and(|child| child.written.is_likely_before(&come.written));
-            !is_outlived
+            !self.is_outlived(gap, new)
                 && !older_child_of(gap).is_some_and(is_restored)
                 && !lines[gap..high.max(gap)].iter().any(is_likelier)
         };
@@ -127,6 +124,16 @@ impl Log {
         Spot::Before(self.above_lead_in(index, low, new))
     }
 
+    /// Nothing more is to be sent for a gap that is not shown, so an age is evidence enough that a message is later than
+    /// all of it. But one that goes on with the start above the gap is of that same life.
+    fn is_outlived(&self, gap: usize, new: &Line) -> bool {
+        let (above, rest) = self.lines.split_at(gap);
+        let is_later = |(child, new): (&Come, &Come)| child.written.is_likely_before(&new.written);
+        rest[0].pos.is_none()
+            && rest.iter().find_map(Line::come).zip(new.come()).is_some_and(is_later)
+            && above.last().is_none_or(|it| it.offset() != new.offset())
+    }
+
     /// Whether a restored reader can't tell if this is a message that its earlier life had, or a new one from an old copy
     /// of its sender's app.
     pub fn doubts_place_of(&self, &Entry { number, mark, come, .. }: &Entry) -> bool {
@@ -142,14 +149,15 @@ impl Log {
                 && gap.offset() != Some(mark.minus(number))
                 && self.lines[index..].iter().find_map(Line::come).is_some_and(is_undecided)
         };
+        let Some(gap) = self.lines.iter().enumerate().position(is_doubtful) else { return false };
+        let follows_parent =
+            !self.is_outlived(gap, &Line::new(number..=number, Some(mark), What::Come(come)));
         let settles_it = |it: &Line| {
             it.come().is_some()
                 && (it.may_hold(number, None)
-                    || come.parent.is_some() && it.mark_at(number - 1) == come.parent)
+                    || follows_parent && come.parent.is_some() && it.mark_at(number - 1) == come.parent)
         };
-        come.restored_at.is_none()
-            && self.lines.iter().enumerate().any(is_doubtful)
-            && !self.lines.iter().any(settles_it)
+        come.restored_at.is_none() && !self.lines.iter().any(settles_it)
     }
 
     /// A line keeps the gap and the divider that stand over it, unless the new one continues them.

@@ -53,11 +53,13 @@ impl When {
 
     pub(super) fn is_likely_before(&self, other: &Self) -> bool {
         self.is_surely_before(other)
-            || self.likely.by_both(other.likely, |ours, theirs| ours + GRAIN <= theirs)
+            || !other.is_surely_before(self)
+                && self.likely.by_both(other.likely, |ours, theirs| ours + GRAIN <= theirs)
     }
 
     pub(super) fn is_likely_no_later_than(&self, other: &Self) -> bool {
         self.is_surely_before(other)
-            || self.likely.by_both(other.likely, |ours, theirs| ours <= theirs + GRAIN)
+            || !other.is_surely_before(self)
+                && self.likely.by_both(other.likely, |ours, theirs| ours <= theirs + GRAIN)
     }
 }

@@ -157,3 +157,36 @@ fn a_restored_reader_is_told_that_an_undated_text_may_be_out_of_order_and_of_no_
         assert_eq!(world.dividers(B), 0);
     }
 }
+
+/// The reader is restored and gets a new text. Then come copies of two that it had read, from the start before the
+/// last but one. From `first_held` on, they have lain on a node that was down.
+fn with_copies_of_read_texts(mut world: World, reader_s: i64, first_held: usize) -> (Vec<String>, usize) {
+    let reader = world.backup(B);
+    world.restart(A);
+    ["one", "two"].into_iter().for_each(|text| _ = world.send(A, B, text));
+    let copies = Vec::from_iter(world.air.iter().filter(|it| it.is_message()).cloned());
+    world.calm(5);
+    world.restart(A);
+    world.send(A, B, "three");
+    world.calm(5);
+    world.restore(B, reader, true);
+    world.flush();
+    set_clock(&mut world, B, reader_s);
+    world.restart(A);
+    world.send(A, B, "four");
+    world.calm(5);
+    for (index, copy) in copies.into_iter().enumerate() {
+        world.hand(B, &Parcel { written: if index < first_held { copy.written } else { world.now }, ..copy });
+    }
+    (world.screen(B, A), world.dividers(B))
+}
+
+#[test]
+fn a_restored_reader_puts_a_held_up_copy_by_its_date_or_by_the_text_that_it_follows() {
+    for (sender_s, reader_s, first_held) in [(0, 90, 0), (-4 * DAY_S, 0, 1)] {
+        let mut world = World::on_devices(0);
+        set_clock(&mut world, A, sender_s);
+        let (screen, dividers) = with_copies_of_read_texts(world, reader_s, first_held);
+        assert_eq!((screen, dividers), (["one", "two", "four"].map(String::from).into(), 0), "{sender_s}");
+    }
+}
