@@ -3,6 +3,7 @@
 mod alert;
 mod calls;
 mod family;
+mod group;
 mod mail;
 mod publish;
 mod send;
@@ -107,6 +108,9 @@ enum Script {
         #[command(subcommand)]
         action: Option<family::Action>,
     },
+    /// Make, change or leave a group, and print it. `send --to` and `list` take its name
+    #[command(subcommand)]
+    Group(group::Args),
     /// List, issue or cancel public alerts
     #[command(subcommand)]
     Alert(alert::Args),
@@ -155,6 +159,7 @@ impl Script {
             Self::List { contact } => contact.as_slice(),
             Self::Follow(args) => args.contact.as_slice(),
             Self::Send(args) => &args.to,
+            Self::Group(args) => args.newcomers(),
             Self::CheckIn(args) => &args.to,
             Self::Family { action: Some(action) } => action.contacts(),
             _ => &[],
@@ -285,6 +290,7 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
         Script::Send(args) => return send::run(session, args),
         Script::CheckIn(args) => return family::check_in(session, args),
         Script::Family { action } => return family::run(session, action),
+        Script::Group(args) => return group::run(session, args),
         Script::Alert(args) => return alert::run(session, args),
         Script::Publish => return publish::run(session, region.path),
         Script::Call(args) => return calls::call(session, args),

@@ -1,12 +1,14 @@
-//! Calls have no conversation in the client. The engine gives them one, under a key that nobody can hold, so
+//! Calls and groups have no conversation in the client. The engine gives them one, under a key that nobody can hold, so
 //! that they are listed, searched and read like any other.
 
 use harbor_bundle::ResidentKey;
+use harbor_client::GroupId;
 
 use crate::api::Party;
 
 /// Finding the secret of a key with a given ending of 16 bytes is as hard as breaking it.
 const CALLER_ENDING: &[u8; 16] = b"harbor caller v1";
+const GROUP_ENDING: &[u8; 16] = b"harbor group, v1";
 pub const DISPATCH: ResidentKey = ResidentKey(*b"harbor dispatch desks, version 1");
 pub const DISPATCH_NAME: &str = "Emergency call";
 
@@ -23,10 +25,27 @@ pub fn number_of(&ResidentKey([a, b, c, d, e, f, g, h, ..]): &ResidentKey) -> u6
     u64::from_be_bytes([a, b, c, d, e, f, g, h]).wrapping_mul(0xf1de_83e1_9937_733d)
 }
 
+pub fn group(GroupId(id): GroupId) -> ResidentKey {
+    let mut key = [0; 32];
+    key[..id.len()].copy_from_slice(&id);
+    key[16..].copy_from_slice(GROUP_ENDING);
+    ResidentKey(key)
+}
+
+pub fn group_id(key: &ResidentKey) -> Option<GroupId> {
+    key.0.first_chunk().filter(|_| key.0.ends_with(GROUP_ENDING)).copied().map(GroupId)
+}
+
+/// For a key in hexadecimal.
+pub fn is_group(key: &str) -> bool {
+    hex::FromHex::from_hex(key).is_ok_and(|key| of(&ResidentKey(key)) == Party::Group)
+}
+
 pub fn of(key: &ResidentKey) -> Party {
     match key {
         &DISPATCH => Party::Dispatch,
         _ if key.0.ends_with(CALLER_ENDING) => Party::Caller,
+        _ if key.0.ends_with(GROUP_ENDING) => Party::Group,
         _ if key.is_stand_in() => Party::Unidentified,
         _ => Party::Person,
     }

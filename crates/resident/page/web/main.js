@@ -12,6 +12,7 @@ import { showSettings } from "./dialogs/settings.js";
 import { byId, coalesced, setText } from "./dom.js";
 import { showCheckIn } from "./family/check-in.js";
 import { refreshFamily, showFamily } from "./family/screen.js";
+import { showNewGroup } from "./groups/dialogs.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
 import { fromTab, keepInTab } from "./tab.js";
@@ -116,6 +117,7 @@ function onPress(id, act) {
 
 onPress("show-card", showMyCard);
 onPress("add-contact", showAddContact);
+onPress("new-group", showNewGroup);
 onPress("use-here", () => ask("use_here", {}));
 onPress("settings", showSettings);
 onPress("family", showFamily);

@@ -3,6 +3,131 @@
 
 /** @type {Record<string, string[]>} */
 export default {
+  // Groups
+  "{name} (group)": ["{name} (grupo)", "{name} (gwoup)", "{name}（群组）"],
+  "You were added": ["Se le añadió", "Yo ajoute w", "你已被添加"],
+  "You were removed": ["Se le quitó", "Yo retire w", "你已被移除"],
+  "only someone whose card you have can be in a group": [
+    "solo puede estar en un grupo alguien cuya tarjeta usted tenga",
+    "se sèlman yon moun ou gen kat li ki ka nan yon gwoup",
+    "只有你持有其名片的人才能加入群组",
+  ],
+  "{name} may be any of: {keys}; give the key": [
+    "{name} puede ser cualquiera de: {keys}; indique la clave",
+    "{name} ka nenpòt nan: {keys}; bay kle a",
+    "{name} 可能是以下任何一个：{keys}；请提供密钥",
+  ],
+  "you are not in this group": ["no está en este grupo", "ou pa nan gwoup sa a", "你不在此群组中"],
+  "a group may have at most 32 members": [
+    "un grupo puede tener como máximo 32 miembros",
+    "yon gwoup pa ka gen plis pase 32 manm",
+    "一个群组最多可有 32 位成员",
+  ],
+  "too many people have been in this group; make a new one": [
+    "por este grupo han pasado demasiadas personas; cree uno nuevo",
+    "twòp moun pase nan gwoup sa a; kreye yon lòt",
+    "加入过此群组的人太多；请新建一个",
+  ],
+  "the app has no room for another group": [
+    "la app no tiene espacio para otro grupo",
+    "aplikasyon an pa gen plas pou yon lòt gwoup",
+    "应用无法容纳更多群组",
+  ],
+  "there is nobody in this group to send it to": [
+    "no hay nadie en este grupo a quien enviarlo",
+    "pa gen pèsonn nan gwoup sa a pou voye l bay",
+    "此群组中没有可以接收的人",
+  ],
+  "an emergency text or a check-in can’t go to a group": [
+    "un mensaje de emergencia o un aviso de estado no puede ir a un grupo",
+    "yon mesaj ijans oswa yon avi sou eta w pa ka ale nan yon gwoup",
+    "紧急消息或报平安不能发给群组",
+  ],
+  "this is too long for a group": [
+    "esto es demasiado largo para un grupo",
+    "sa a twò long pou yon gwoup",
+    "内容太长，无法发给群组",
+  ],
+  "each member gets a copy, and together they may have at most 32 MB": [
+    "cada miembro recibe una copia, y entre todas pueden ocupar como máximo 32 MB",
+    "chak manm resevwa yon kopi, e tout ansanm yo pa ka depase 32 MB",
+    "每位成员各收到一份，合计不能超过 32 MB",
+  ],
+  "New group": ["Nuevo grupo", "Nouvo gwoup", "新建群组"],
+  "A group": ["Un grupo", "Yon gwoup", "一个群组"],
+  "Group details": ["Detalles del grupo", "Detay gwoup la", "群组详情"],
+  "Group’s name": ["Nombre del grupo", "Non gwoup la", "群组名称"],
+  "Make the group": ["Crear el grupo", "Kreye gwoup la", "创建群组"],
+  Members: ["Miembros", "Manm", "成员"],
+  "Add members": ["Añadir miembros", "Ajoute manm", "添加成员"],
+  "{count} members": ["{count} miembros", "{count} manm", "{count} 位成员"],
+  "Only you": ["Solo usted", "Ou menm sèlman", "只有你"],
+  "Not in the group": ["No está en el grupo", "Pa nan gwoup la", "不在群组中"],
+  "Named “{name}”": ["Nombre: «{name}»", "Non: “{name}”", "命名为“{name}”"],
+  "Added: {names}": ["Se añadió a: {names}", "Ajoute: {names}", "已添加：{names}"],
+  "Removed: {names}": ["Se quitó a: {names}", "Retire: {names}", "已移除：{names}"],
+  "by you": ["lo hizo usted", "se ou ki fè sa", "由你操作"],
+  "by {name}": ["lo hizo {name}", "se {name} ki fè sa", "由 {name} 操作"],
+  "You left": ["Usted salió", "Ou kite gwoup la", "你已退出"],
+  "{name} left": ["{name} salió", "{name} kite gwoup la", "{name} 已退出"],
+  "From {name}, to this group or to you": [
+    "De {name}, para este grupo o para usted",
+    "Soti nan men {name}, pou gwoup sa a oswa pou ou",
+    "来自 {name}，发给此群组或发给你",
+  ],
+  "Delivered to {count} of {all}": [
+    "Entregado a {count} de {all}",
+    "Rive jwenn {count} sou {all}",
+    "已送达 {all} 人中的 {count} 人",
+  ],
+  "You are not in this group, so you can’t write to it. Any member can add you.": [
+    "No está en este grupo, así que no puede escribir en él. Cualquier miembro puede añadirle.",
+    "Ou pa nan gwoup sa a, kidonk ou pa ka ekri ladan l. Nenpòt manm ka ajoute w.",
+    "你不在此群组中，因此不能发消息。任何成员都可以添加你。",
+  ],
+  "This list of members is from your backup. Until a member confirms it, someone who was removed may get what you write.":
+    [
+      "Esta lista de miembros es de su copia de seguridad. Hasta que un miembro la confirme, alguien a quien se quitó podría recibir lo que escriba.",
+      "Lis manm sa a soti nan sovgad ou. Toutotan yon manm poko konfime l, yon moun yo te retire ka resevwa sa w ekri.",
+      "此成员名单来自你的备份。在有成员确认之前，已被移除的人可能会收到你写的内容。",
+    ],
+  "Everyone in the group gets their cards and these names. Any member can add or remove people.": [
+    "Todo el grupo recibe sus tarjetas y estos nombres. Cualquier miembro puede añadir o quitar personas.",
+    "Tout moun nan gwoup la ap resevwa kat yo ak non sa yo. Nenpòt manm ka ajoute oswa retire moun.",
+    "群组中的每个人都会收到他们的名片和这些名字。任何成员都可以添加或移除他人。",
+  ],
+  "You have no other contacts to choose. Add one first.": [
+    "No tiene más contactos que elegir. Añada uno primero.",
+    "Ou pa gen lòt kontak pou chwazi. Ajoute youn anvan.",
+    "没有其他联系人可选。请先添加联系人。",
+  ],
+  "You are not on their list": ["Usted no está en su lista", "Ou pa sou lis li", "你不在对方的名单上"],
+  "They keep what they have. Each member stops sending to them on hearing of this.": [
+    "Conserva lo que ya tiene. Cada miembro deja de enviarle mensajes al enterarse.",
+    "L ap kenbe sa l genyen deja. Chak manm ap sispann voye ba li lè yo aprann sa.",
+    "对方会保留已收到的内容。每位成员得知后就不再向其发送。",
+  ],
+  "Remove {name}?": ["¿Quitar a {name}?", "Retire {name}?", "移除 {name}？"],
+  "Remove from the group": ["Quitar del grupo", "Retire nan gwoup la", "从群组中移除"],
+  "Another member gave this name. Nothing confirms it.": [
+    "Otro miembro dio este nombre. Nada lo confirma.",
+    "Se yon lòt manm ki bay non sa a. Anyen pa konfime l.",
+    "这个名字由其他成员提供，未经确认。",
+  ],
+  "Write to them alone": ["Escribirle en privado", "Ekri li an prive", "单独发消息"],
+  "Its messages stay on this device. Only a member can add you again.": [
+    "Sus mensajes quedan en este dispositivo. Solo un miembro puede volver a añadirle.",
+    "Mesaj yo ap rete sou aparèy sa a. Se sèlman yon manm ki ka ajoute w ankò.",
+    "消息会保留在此设备上。只有成员才能再次添加你。",
+  ],
+  "Leave this group?": ["¿Salir de este grupo?", "Kite gwoup sa a?", "退出此群组？"],
+  "Leave the group": ["Salir del grupo", "Kite gwoup la", "退出群组"],
+  "A member uses a gateway’s own page. Whoever runs that gateway could read this group.": [
+    "Un miembro usa la página de un punto de acceso. Quien lo administra podría leer este grupo.",
+    "Gen yon manm ki sèvi ak paj yon pwen aksè. Moun ki jere pwen aksè sa a ta ka li gwoup sa a.",
+    "有成员在使用接入点的页面。该接入点的管理者可能读到此群组的内容。",
+  ],
+
   // Other networks, and an app that is out of reach
   "“{text}” may not have gone yet. It goes once, when this page has the app again.": [
     "Puede que «{text}» aún no haya salido. Saldrá una sola vez, cuando esta página recupere la app.",

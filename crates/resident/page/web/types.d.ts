@@ -80,7 +80,7 @@ export type AlertState = "current" | "unsure" | "expired" | "cancelled" | "withd
 /**
  * What each command answers. Those that are not here answer null.
  */
-export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, family: Array<Relative>, bearing: Bearing, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
+export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, make_group: Conversation, edit_group: Conversation, leave_group: Conversation, conversations: Array<Conversation>, family: Array<Relative>, bearing: Bearing, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
 
 export type Attachment = { name: string, size_bytes: number,
 /**
@@ -199,9 +199,9 @@ cautions: Array<string>, };
 export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "call_held" | "storage";
 
 /**
- * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
+ * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact, a desk or a group.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "give_name", is_given: boolean, } | { "do": "set_family", contact: string, is_family: boolean, } | { "do": "family" } | { "do": "bearing", from: Degrees, to: Degrees, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string,
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "give_name", is_given: boolean, } | { "do": "set_family", contact: string, is_family: boolean, } | { "do": "family" } | { "do": "bearing", from: Degrees, to: Degrees, } | { "do": "unblock", contact: string, } | { "do": "make_group", label: Label, name: string, members: Array<string>, } | { "do": "edit_group", group: string, name?: string | null, add?: Array<string>, remove?: Array<string>, } | { "do": "leave_group", group: string, } | { "do": "conversations", search: string,
 /**
  * Null gives all of them at once, as each message that comes between two pages changes their order.
  */
@@ -227,6 +227,10 @@ name: string, is_named: boolean,
  * What they call themselves. Nothing confirms it, and no command takes it for a contact.
  */
 claimed_name: string | null, is_family: boolean, party: Party,
+/**
+ * Only with [`Party::Group`].
+ */
+group: Group | null,
 /**
  * The name that was taken from this key and given to another.
  */
@@ -295,6 +299,33 @@ export type Folded = { text: string | null, file: Attachment | null, item: Item 
  */
 export type Found = { conversation: Conversation, message: Message, };
 
+export type Group = {
+/**
+ * The resident is a member, and so can write to it and change it.
+ */
+is_joined: boolean,
+/**
+ * The app has been restored, and no member has yet said whether the list is still right.
+ */
+is_from_backup: boolean,
+/**
+ * Some word about the list is only on this device so far.
+ */
+is_unsaved: boolean, members: Array<Member>, };
+
+/**
+ * What a line of a group has besides the rest.
+ */
+export type GroupLine = {
+/**
+ * Who wrote it, is awaited, or made the change. It is null for ours, and for a change that another has passed on.
+ */
+from: Member | null,
+/**
+ * Of ours, one for each member to whom it went.
+ */
+copies: Array<MemberCopy>, change: ListChange | null, };
+
 export type GuestCommand = { "do": "visit", network: string, } | { "do": "as_guest", network: string, command: Command, };
 
 /**
@@ -319,6 +350,8 @@ export type JsonValue = number | string | boolean | Array<JsonValue> | { [key in
  */
 export type Label = number;
 
+export type ListChange = { name: string | null, added: Array<Member>, removed: Array<Member>, };
+
 export type Mark = "new" | "taken" | "closed";
 
 export type Me = { key: string, name: string, home: string,
@@ -342,6 +375,21 @@ shares_name: boolean | null,
  * A first message says who it is from.
  */
 gives_name: boolean, };
+
+/**
+ * Someone who is in a group or has written to it.
+ */
+export type Member = { key: string,
+/**
+ * Unless they are a contact, it is the word of whoever added them, or empty.
+ */
+name: string, is_contact: boolean, is_me: boolean, is_blocked: boolean, is_walk_up: boolean, standing: Standing,
+/**
+ * Only in [`Group::members`].
+ */
+card: string | null, };
+
+export type MemberCopy = { to: Member, state: State, };
 
 /**
  * A line of a conversation: a message, a gap where one belongs, or a notice.
@@ -426,7 +474,11 @@ call: Call | null,
 /**
  * The dispatcher who wrote this reply to a call, unless it is ours.
  */
-author: string | null, };
+author: string | null,
+/**
+ * Of any line in a group, whose key is then the `contact`.
+ */
+group: GroupLine | null, };
 
 /**
  * A card that was found in a text.
@@ -450,7 +502,7 @@ export type Pace = "offline" | "displaced" | "unknown" | "fast" | "slow" | "no_p
 /**
  * What stands at the other end of a conversation.
  */
-export type Party = "person" | "unidentified" | "dispatch" | "caller";
+export type Party = "person" | "unidentified" | "dispatch" | "caller" | "group";
 
 export type Phrase = {
 /**
@@ -554,7 +606,9 @@ export type Shape = { "near": { node: string, km: number, } } | { "circle": { ce
 
 export type Stage = "waiting" | "saved" | "nobody_yet" | "expired" | "shown" | "taken" | "closed";
 
-export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "replaced" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored";
+export type Standing = "listed" | "unaware" | "unlisted";
+
+export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "replaced" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored" | "list_changed";
 
 export type Status = { revision: number, region: string | null, me: Me | null,
 /**

@@ -2,11 +2,13 @@
 
 import { progress, whyWaiting } from "./calls/words.js";
 import { headline } from "./family/items.js";
+import { changeNotice, memberName, partlyDelivered, whoseGap } from "./groups/words.js";
 import { locale, t, translated } from "./language.js";
 
 /** @import {Conversation, Message, Overdue, Reach, State, Status} from "./types.js" */
 /** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld" | "cancelled" | "replaced"} OwnState */
-/** @typedef {Exclude<State, OwnState | "received" | "colleagues">} NoticeState */
+/** @typedef {Pick<Conversation, "key" | "name" | "is_named"> & Partial<Conversation>} Named */
+/** @typedef {Exclude<State, OwnState | "received" | "colleagues" | "list_changed">} NoticeState */
 
 /** @type {Record<string, Intl.DateTimeFormatOptions>} */
 const STYLES = {
@@ -88,7 +90,7 @@ const OVERDUE = {
 };
 
 /** @param {Message} message */
-export function ownState({ state, call, author, overdue }) {
+export function ownState({ state, call, author, group, overdue }) {
   if (overdue && (state === "saved" || state === "expired")) {
     const text = overdue === "unconfirmed" ? t("Not confirmed yet") : t("Overdue");
     return { icon: "clock", text, meaning: `${OVERDUE[overdue]()} ${t("The app keeps trying.")}` };
@@ -96,7 +98,8 @@ export function ownState({ state, call, author, overdue }) {
   if (call && !["received", "vacant", "withheld"].includes(state)) return progress(call);
   if (state === "colleagues")
     return { icon: "person", text: author ?? t("Dispatch desk"), meaning: t("Another dispatcher sent it.") };
-  return state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;
+  const own = state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;
+  return own && { ...own, text: partlyDelivered(group) ?? own.text };
 }
 
 /** @param {Message} message */
@@ -110,7 +113,18 @@ export function isUnderWay({ state, overdue }) {
 }
 
 /** @param {Message} message */
-export function notice({ state, is_agreement, is_divider, overdue, count: own }, count = own) {
+export function notice(message, count = message.count) {
+  const { group } = message;
+  if (group?.change) return changeNotice(group);
+  const text = plainNotice(message, count);
+  return text && group?.from && !message.folded ? `${text} (${whoseGap(group.from)})` : text;
+}
+
+/**
+ * @param {Message} message
+ * @param {number} count
+ */
+function plainNotice({ state, is_agreement, is_divider, overdue }, count) {
   if (overdue && state in NOTICES) {
     const what = count > 1 ? t("{count} messages are overdue.", { count }) : t("A message is overdue.");
     return `${what} ${OVERDUE[overdue]()}`;
@@ -122,14 +136,21 @@ export function notice({ state, is_agreement, is_divider, overdue, count: own },
 
 /** @param {Message} message */
 export function summary(message) {
+  const from = message.state === "received" && message.group?.from;
+  return (from ? `${memberName(from)}: ` : "") + gist(message);
+}
+
+/** @param {Message} message */
+function gist(message) {
   if (message.item) return [headline(message.item), message.text].filter(Boolean).join(" · ");
   return notice(message) ?? message.text ?? (message.file?.picture ? t("Photo") : (message.file?.name ?? ""));
 }
 
-/** @param {Conversation} conversation */
-export function nameOf({ key, name, is_named, former_name, claimed_name, party }) {
+/** @param {Named} conversation */
+export function nameOf({ key, name, is_named, former_name, claimed_name = null, party }) {
   if (party === "dispatch") return t("Emergency call");
   if (is_named) return name;
+  if (party === "group") return t("A group");
   return former_name ? t("{name} (old key)", { name: former_name }) : stranger(key, claimed_name);
 }
 
@@ -137,7 +158,8 @@ export function nameOf({ key, name, is_named, former_name, claimed_name, party }
  * @param {Message} message
  * @param {Status["desks"]} desks
  */
-export function senderOf({ contact, name, claimed_name, author }, desks) {
+export function senderOf({ contact, name, claimed_name, author, group }, desks) {
+  if (group) return name ? t("{name} (group)", { name }) : t("A group");
   return author || name || (desks.find(({ key }) => key === contact)?.name ?? stranger(contact, claimed_name));
 }
 

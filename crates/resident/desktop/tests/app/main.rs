@@ -8,6 +8,7 @@ mod emergencies;
 mod family;
 mod full_device;
 mod gateways;
+mod groups;
 mod guard;
 mod identity;
 mod marks;

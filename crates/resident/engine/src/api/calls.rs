@@ -15,6 +15,8 @@ pub enum Party {
     Dispatch,
     /// At a desk, one caller. A text to them answers their latest call.
     Caller,
+    /// A text to it goes to each member.
+    Group,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

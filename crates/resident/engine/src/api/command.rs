@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{AlertDraft, Degrees, Item, Mark, Problem, Section, Trust};
 
-/// Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
+/// Wherever a command has a `contact`, it takes a key, a card, or the name of a contact, a desk or a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
@@ -135,6 +135,30 @@ pub enum Command {
     /// Goes back to the trust that they had before they were blocked.
     Unblock {
         contact: String,
+    },
+
+    /// The new group's [`super::Conversation`]. If `label` has made one before, it is that group.
+    MakeGroup {
+        label: Label,
+        name: String,
+        members: Vec<String>,
+    },
+    /// Changes a group for all its members, and answers with its [`super::Conversation`].
+    EditGroup {
+        group: String,
+        #[serde(default)]
+        #[cfg_attr(test, ts(as = "Option<_>", optional))]
+        name: Option<String>,
+        #[serde(default)]
+        #[cfg_attr(test, ts(as = "Option<_>", optional))]
+        add: Vec<String>,
+        #[serde(default)]
+        #[cfg_attr(test, ts(as = "Option<_>", optional))]
+        remove: Vec<String>,
+    },
+    /// The same answer.
+    LeaveGroup {
+        group: String,
     },
 
     /// A page of [`super::Conversation`]s whose name holds the words of `search`, open emergencies first.

@@ -7,6 +7,7 @@ mod alerts;
 mod calls;
 mod command;
 mod family;
+mod groups;
 mod problem;
 mod reach;
 #[cfg(test)]
@@ -18,6 +19,7 @@ pub use alerts::{Alert, AlertDraft, AlertState, CapOrder, Shape, Wording};
 pub use calls::*;
 pub use command::{Base64, Command, Content, Label};
 pub use family::{Bearing, Directions, Item, Relative};
+pub use groups::*;
 pub use problem::{Cause, Problem};
 pub use reach::{Pace, Phrase, Reach};
 use serde::{Deserialize, Serialize};

@@ -62,6 +62,7 @@ impl From<harbor_client::Error> for Problem {
             | harbor_client::Error::TooManyThreads
             | harbor_client::Error::AlertIsDrill
             | harbor_client::Error::AlertIsReal
+            | harbor_client::Error::Group(_)
             | harbor_client::Error::Alert(_) => Cause::Invalid,
             UnknownContact | UnknownAlert | UnknownCall => Cause::NotFound,
             _ => Cause::Storage,

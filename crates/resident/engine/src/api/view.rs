@@ -146,6 +146,8 @@ pub struct Conversation {
     pub claimed_name: Option<String>,
     pub is_family: bool,
     pub party: Party,
+    /// Only with [`Party::Group`].
+    pub group: Option<super::Group>,
     /// The name that was taken from this key and given to another.
     pub former_name: Option<String>,
     /// Empty, like the safety number, unless they are a [`Party::Person`].
@@ -269,6 +271,8 @@ pub struct Message {
     pub call: Option<Call>,
     /// The dispatcher who wrote this reply to a call, unless it is ours.
     pub author: Option<String>,
+    /// Of any line in a group, whose key is then the `contact`.
+    pub group: Option<super::GroupLine>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,6 +341,8 @@ pub enum State {
     KeyChanged,
     /// One of the two apps went back to a backup.
     Restored,
+    /// A group was named, or someone was added to it or removed.
+    ListChanged,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

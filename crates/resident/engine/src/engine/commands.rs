@@ -65,6 +65,12 @@ impl Engine {
             }
             Command::Unblock { contact } => self.unblock(&contact).map(done),
 
+            Command::MakeGroup { label, name, members } => answer(self.make_group(label, &name, &members)?),
+            Command::EditGroup { group, name, add, remove } => {
+                answer(self.edit_group(&group, name.as_deref(), &add, &remove)?)
+            }
+            Command::LeaveGroup { group } => answer(self.leave_group(&group)?),
+
             Command::Conversations { search, skip, without_emergencies } => {
                 answer(self.conversations(&search, !without_emergencies, skip)?)
             }
@@ -77,8 +83,9 @@ impl Engine {
             }
             Command::Open { contact } => {
                 let card = self.find(&contact)?;
-                // A call goes to whichever desk answers, so the region's line holds for it.
-                if card.key != party::DISPATCH && self.network.watch(card) {
+                // A call goes to whichever desk answers, and a group is everywhere, so the region's line holds for those.
+                if !matches!(party::of(&card.key), Party::Dispatch | Party::Group) && self.network.watch(card)
+                {
                     self.ask_outlooks();
                 }
                 answer(self.describe(self.known(&contact)?)?)
@@ -98,7 +105,7 @@ impl Engine {
             #[cfg(not(feature = "heic"))]
             Command::DecodePhoto { .. } => Err(Problem::invalid("this app has no decoder for HEIC photos")),
             Command::Estimate { contact, bytes } => {
-                let to_home = self.find(&contact)?.home;
+                let (to_home, bytes) = self.load_of(self.find(&contact)?, bytes)?;
                 if self.network.gateway().is_some() {
                     self.orders.push_back(Order::Send(ToNode::AskEstimate { to_home, bytes }));
                 }

@@ -45,7 +45,8 @@ impl Engine {
             found.push(("desk", desk));
         }
         match (&found[..], alike.first()) {
-            ([], None) => Ok(None),
+            // Anyone can make a group of any name, so one never stands in for a person.
+            ([], None) => self.group_named(name),
             ([], Some(like)) => {
                 let text = format_args!("{name:?} is not a contact or a desk, though {:?} is", like.name);
                 Err(Problem::new(Cause::NotFound, text))

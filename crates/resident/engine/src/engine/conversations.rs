@@ -56,6 +56,7 @@ impl Engine {
         let if_person = |text: String| if party == Party::Person { text } else { String::new() };
         Ok(Conversation {
             party,
+            group: self.describe_group(&card.key)?,
             calls: match party {
                 Party::Dispatch => self.store.own_calls()?,
                 _ if emergency.is_none() => Vec::new(),
@@ -66,7 +67,11 @@ impl Engine {
             name: name_of(&known, region),
             is_named: is_desk || known.given_name.is_some() || !known.name.is_empty(),
             card: if_person(region.print(card, known.is_walk_up).to_string()),
-            home: if party == Party::Dispatch { String::new() } else { region.node_name(card.home) },
+            home: if matches!(party, Party::Dispatch | Party::Group) {
+                String::new()
+            } else {
+                region.node_name(card.home)
+            },
             // The operator's signature vouches for a desk.
             trust: if is_desk && known.trust == Trust::Stranger { Trust::Accepted } else { known.trust },
             former_name: known.former_name,

@@ -12,6 +12,7 @@ mod contacts;
 mod conversations;
 mod family;
 mod gateways;
+mod groups;
 mod held;
 mod network;
 mod plans;

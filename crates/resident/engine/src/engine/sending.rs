@@ -25,6 +25,7 @@ impl Engine {
             match party::of(&known.card.key) {
                 Party::Dispatch => self.add_to_call(label, content)?,
                 Party::Caller => self.reply(&known, label, content)?,
+                Party::Group => self.post(&known, label, content, None)?,
                 Party::Person | Party::Unidentified => self.write(contact, &known, label, content)?,
             }
         }
@@ -40,9 +41,7 @@ impl Engine {
     ) -> Result<(), Problem> {
         let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
         let (to, body, now) = (known.card, pack(content, is_urgent && known.is_walk_up)?, self.now);
-        if !self.store.room().lets_out(body.class()) {
-            return Err(Problem::invalid("this device is full; free some space to send this"));
-        }
+        self.ensure_room(body.class())?;
         if self.store.contact(&to.key)?.is_some_and(|known| known.trust == Trust::Blocked) {
             // Whoever calls a desk for help needs to hear its answer.
             if body.class() != Class::Emergency || self.viewer()?.1.desk(&to.key).is_none() {
@@ -75,6 +74,13 @@ impl Engine {
         }
         let named = body.clone().with(Part::Name(item::short_name(&self.name)));
         Ok(if named.fits() { named } else { body })
+    }
+
+    pub(super) fn ensure_room(&self, class: Class) -> Result<(), Problem> {
+        if !self.store.room().lets_out(class) {
+            return Err(Problem::invalid("this device is full; free some space to send this"));
+        }
+        Ok(())
     }
 
     /// The copy's label follows from the original's, so however often this is asked there is one copy.
@@ -111,9 +117,12 @@ impl Engine {
                 }
                 self.store.message_labelled(label.of_copy())?
             }
+            _ if original.group.is_some() => {
+                self.post_again(id, &self.known(&original.contact)?, &content)?
+            }
             _ => self.send(&original.contact, label.of_copy(), &content)?,
         };
-        if original.overdue.is_some() && original.call.is_none() {
+        if original.overdue.is_some() && original.call.is_none() && original.group.is_none() {
             self.cancel(id)?;
         }
         self.store.mark_resent(id)?;
@@ -135,9 +144,11 @@ impl Engine {
             return Err(Problem::invalid("a call can’t be taken back; write to the desk that all is well"));
         }
         self.outdate_backup()?;
+        let copies = self.store.copies(id)?;
         let (label, now, (client, _)) = (self.store.label_of(id)?, self.now, self.resident()?);
         let label = label.ok_or_else(|| Problem::new(Cause::NotFound, "you have sent no such message"))?;
         client.cancel(now, label.into())?;
+        copies.into_iter().try_for_each(|copy| client.cancel(now, copy.label.into()).map(drop))?;
         client.cancel_reply(now, label.into())?;
         client.drive(now)?;
         Ok(self.store.message(id)?)

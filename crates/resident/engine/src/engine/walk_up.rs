@@ -8,7 +8,8 @@ use crate::store::Known;
 
 impl Engine {
     pub(super) fn consent(&self, known: &Known) -> Result<Consent, Problem> {
-        Ok(if !(self.is_walk_up || known.is_walk_up) || self.is_about_emergency(known)? {
+        let has_walk_up = self.is_walk_up || known.is_walk_up || self.has_walk_up_member(&known.card.key)?;
+        Ok(if !has_walk_up || self.is_about_emergency(known)? {
             Consent::Needless
         } else if !self.viewer()?.1.allows_walk_up_chat() {
             Consent::Forbidden

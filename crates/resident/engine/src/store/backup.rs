@@ -119,7 +119,7 @@ impl Store {
         let left_out = if with_files { Vec::new() } else { harbor_client::file_records(source.clone())? };
         let left_out = left_out.iter().map(u64::to_string).collect::<Vec<_>>().join(",");
         let transaction = self.db.unchecked_transaction()?;
-        for table in ["profile", "record", "contact", "message", "memo", "erased_label"]
+        for table in ["profile", "record", "contact", "message", "memo", "erased_label", "member", "copy"]
             .into_iter()
             .chain(with_files.then_some("attachment"))
         {

@@ -6,6 +6,7 @@ use harbor_region::NodeId;
 use rusqlite::types::FromSqlError;
 use rusqlite::{Params, Row};
 
+use super::groups::THREAD;
 use super::order::PLACE;
 use super::{Spelt, Store};
 use crate::api::Trust;
@@ -38,6 +39,11 @@ pub struct Outstanding {
 
 const OLDEST_OPEN: &str = "FROM message INDEXED BY message_open WHERE contact = key AND is_open
     ORDER BY written_at_ms, id LIMIT 1";
+
+/// They share a group with the resident, and the two have never written to each other.
+const IS_ONLY_A_MEMBER: &str = "trust = 'stranger' AND key IN (SELECT key FROM member) AND NOT EXISTS (
+    SELECT 1 FROM message WHERE coalesce(group_key, contact) = +key
+        AND (label IS NOT NULL OR state IN ('received', 'folded', 'unreadable')))";
 
 impl Known {
     /// A desk or a card, before there is any conversation.
@@ -82,7 +88,8 @@ impl Store {
     /// Otherwise the blocked come last.
     pub fn contacts(&self, with_emergencies: bool) -> rusqlite::Result<Vec<Known>> {
         let clause = format!(
-            "? OR NOT EXISTS (SELECT 1 {OLDEST_OPEN}) ORDER BY (SELECT written_at_ms {OLDEST_OPEN}) NULLS LAST,
+            "NOT ({IS_ONLY_A_MEMBER}) AND (? OR NOT EXISTS (SELECT 1 {OLDEST_OPEN}))
+                ORDER BY (SELECT written_at_ms {OLDEST_OPEN}) NULLS LAST,
                 (SELECT id {OLDEST_OPEN}), trust = 'blocked', activity DESC"
         );
         self.contacts_where(&clause, [with_emergencies])
@@ -109,7 +116,7 @@ impl Store {
                     WHERE contact = key AND state IN ('refused', 'expired', 'withheld') AND NOT is_resent
                         AND NOT is_agreement)
             FROM (SELECT ?1 AS key), (SELECT count(*) AS count, id AS first, min({PLACE})
-                FROM message INDEXED BY message_unread WHERE contact = ?1 AND is_unread) AS unread"
+                FROM message INDEXED BY message_unread WHERE {THREAD} = ?1 AND is_unread) AS unread"
         );
         self.db.prepare_cached(&sql)?.query_row([hex::encode(key.0)], |row| {
             Ok(Outstanding {

@@ -26,6 +26,9 @@ pub(super) enum Place {
 
 impl Store {
     pub(super) fn record(&self, event: &Event, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        if self.record_in_group(event, revisions)? {
+            return Ok(());
+        }
         let mut put = |contact, place, state| self.put(contact, place, state, revisions.take());
         match event {
             Event::Queued { draft, .. } => {
@@ -193,9 +196,9 @@ impl Store {
             sql,
             (id, self.now_ms.get(), travelled_s, body.class() == Class::Emergency, travelled.is_some()),
         )?;
-        let sql = "UPDATE contact SET activity = revision,
+        let sql = "UPDATE contact SET activity = iif(key = coalesce(group_key, key), revision, activity),
                 restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
-            FROM message WHERE id = ? AND key = message.contact";
+            FROM message WHERE id = ? AND key IN (message.contact, group_key)";
         self.run(sql, [id])?;
         let has_item = self.take_parts(id, &body.parts().unwrap_or_default(), travelled.is_some())?;
         match body.unpack() {

@@ -141,8 +141,8 @@ impl Store {
         else {
             return Ok(());
         };
-        let sql = "INSERT INTO message (id, contact, pos, count, state, overdue, at_ms, written_at_ms, revision)
-            SELECT id - pos + ?2, contact, ?2, ?3, state, overdue, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
+        let sql = "INSERT INTO message (id, contact, pos, count, state, overdue, awaited_in, at_ms, written_at_ms, revision)
+            SELECT id - pos + ?2, contact, ?2, ?3, state, overdue, awaited_in, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
             ON CONFLICT DO UPDATE SET count = ?3, revision = ?4";
         let mut before = last - count;
         let ends = after.iter().map(|end| end.cast_signed()).chain([last]);

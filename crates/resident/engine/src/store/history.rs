@@ -5,6 +5,7 @@ use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
 use rusqlite::{Params, Row};
 
+use super::groups::THREAD;
 use super::order::PLACE;
 use super::queue::CALLERS;
 use super::{Spelt, Store};
@@ -30,24 +31,32 @@ impl Store {
         count: usize,
     ) -> rusqlite::Result<Vec<Message>> {
         let clause =
-            format!("contact = ? AND {PLACE} < ? AND state != 'vacant' ORDER BY {PLACE} DESC LIMIT ?");
+            format!("{THREAD} = ? AND {PLACE} < ? AND state != 'vacant' ORDER BY {PLACE} DESC LIMIT ?");
         let before = self.place_of(before.unwrap_or(i64::MAX))?;
-        let mut messages = self.messages_where(&clause, (hex::encode(key.0), before, count as i64))?;
+        let mut messages = self.messages_where(&clause, (hex::encode(key.0), &before, count as i64))?;
         messages.reverse();
-        Ok(messages)
+        self.add_shared_gaps(key, &mut messages, |place| *place < *before)?;
+        Ok(messages.split_off(messages.len().saturating_sub(count)))
     }
 
     pub fn messages_from(&self, key: &ResidentKey, first: i64) -> rusqlite::Result<Vec<Message>> {
-        let clause = format!("contact = ? AND {PLACE} >= ? AND state != 'vacant' ORDER BY {PLACE} LIMIT ?");
-        self.messages_where(&clause, (hex::encode(key.0), self.place_of(first)?, PAGE_ROWS as i64))
+        let clause = format!("{THREAD} = ? AND {PLACE} >= ? AND state != 'vacant' ORDER BY {PLACE} LIMIT ?");
+        let first = self.place_of(first)?;
+        let mut messages = self.messages_where(&clause, (hex::encode(key.0), &first, PAGE_ROWS as i64))?;
+        self.add_shared_gaps(key, &mut messages, |place| *place >= *first)?;
+        messages.truncate(PAGE_ROWS);
+        Ok(messages)
     }
 
     pub fn changes(&self, key: Option<ResidentKey>, after: i64) -> rusqlite::Result<Vec<Message>> {
-        let clause = "revision > ?1 AND (?2 IS NULL OR +contact = ?2) ORDER BY revision LIMIT ?3";
-        self.messages_where(
-            clause,
-            (self.known_revision(after)?, key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64),
-        )
+        let clause = format!(
+            "revision > ?1 AND (?2 IS NULL OR +{THREAD} = ?2 OR instr(awaited_in, ?2)) ORDER BY revision LIMIT ?3"
+        );
+        let params =
+            (self.known_revision(after)?.max(0), key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64);
+        let lines = self.messages_where(&clause, params)?;
+        let Some(key) = key else { return Ok(lines) };
+        lines.into_iter().map(|line| self.as_seen_in(&key, line)).collect()
     }
 
     pub fn message(&self, id: i64) -> rusqlite::Result<Option<Message>> {
@@ -94,20 +103,23 @@ impl Store {
 
     pub(super) fn messages_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Message>> {
         let sql = format!(
-            "SELECT id, revision, contact, coalesce(
-                (SELECT coalesce(given_name, name) FROM contact WHERE key = message.contact), ''),
+            "SELECT id, revision, {THREAD}, coalesce(
+                (SELECT coalesce(given_name, name) FROM contact WHERE key = coalesce(group_key, message.contact)), ''),
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
                 handled_at_ms, is_resent, count, is_demoted, is_agreement, call, author,
                 (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms, overdue, may_be_from_block,
                 {PLACE} AS shown_place, state = 'restored' AND pos IS NOT NULL AS is_divider, item,
                 (SELECT claimed_name FROM contact WHERE key = message.contact) AS claimed_name,
-                EXISTS (SELECT 1 FROM contact WHERE key = message.contact AND is_walk_up) AS is_walk_up
-                FROM message WHERE {clause}"
+                EXISTS (SELECT 1 FROM contact WHERE key = message.contact AND is_walk_up) AS is_walk_up,
+                contact AS sender FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
             let mut message = read_message(row)?;
             if message.is_emergency && message.state == State::Received && message.call.is_none() {
                 message.call = Some(self.plain_call(message.is_open, row.get(20)?));
+            }
+            if crate::party::is_group(&message.contact) && message.state != State::Vacant {
+                message.group = Some(self.group_line(&message.contact, row.get("sender")?, message.id)?);
             }
             if let Some(call) = &mut message.call {
                 call.clock_ahead_ms = row.get("clock_ahead_ms")?;
@@ -190,7 +202,7 @@ impl Store {
 }
 
 /// Of a line that was cleared with its conversation, only the id is known.
-fn cleared(id: i64) -> Message {
+pub(super) fn cleared(id: i64) -> Message {
     Message {
         id,
         place: String::new(),
@@ -221,6 +233,7 @@ fn cleared(id: i64) -> Message {
         refusal: None,
         call: None,
         author: None,
+        group: None,
     }
 }
 
@@ -255,5 +268,6 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         is_agreement: row.get(17)?,
         call: row.get::<_, Option<Spelt<_>>>(18)?.map(|call| call.0),
         author: row.get(19)?,
+        group: None,
     })
 }

@@ -6,6 +6,7 @@ use harbor_bundle::ResidentKey;
 use rusqlite::Params;
 
 use super::Store;
+use super::groups::{IS_MARKER, THREAD};
 use super::order::PLACE;
 use crate::api::Mark;
 
@@ -27,7 +28,7 @@ impl Store {
         closes_emergencies: bool,
     ) -> rusqlite::Result<()> {
         let sql = format!("UPDATE message INDEXED BY message_unread SET is_unread = 0, is_open = is_open AND NOT ?5
-            WHERE contact = ?1 AND is_unread AND revision <= ?2 AND {PLACE} <= ?4 AND ({PLACE} >= ?3 OR NOT is_emergency)");
+            WHERE {THREAD} = ?1 AND is_unread AND revision <= ?2 AND {PLACE} <= ?4 AND ({PLACE} >= ?3 OR NOT is_emergency)");
         let (first, last) = (self.place_of(first)?, self.place_of(last)?);
         self.amend(&sql, (&hex::encode(key.0), revision, &first, &last, closes_emergencies))
     }
@@ -65,7 +66,8 @@ impl Store {
                     call = NULL, author = NULL, item = NULL, is_unread = 0, revision = ? WHERE id = ? AND {IS_SETTLED}"
             );
             self.run(&sql, (revisions.take(), message, keeps_log, self.open_since_ms()))?;
-            self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])
+            self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])?;
+            self.run("DELETE FROM copy WHERE message = (SELECT id FROM message WHERE id = ? AND state = 'vacant')", [message])
         })
     }
 
@@ -74,13 +76,18 @@ impl Store {
         let key = hex::encode(key.0);
         self.revise(|revisions| {
             let sql = format!(
-                "DELETE FROM message WHERE contact = ? AND revision <= ? AND {IS_SETTLED}
+                "DELETE FROM message WHERE {THREAD} = ? AND revision <= ? AND {IS_SETTLED}
                     AND NOT ({IS_GAP}) AND NOT (state = 'vacant' AND at_ms = 0)"
             );
             self.run(&sql, (&key, revision, keeps_log, self.open_since_ms()))?;
             let sql = format!(
                 "UPDATE message SET state = 'vacant', overdue = NULL, at_ms = 0, written_at_ms = 0
                 WHERE contact = ? AND revision <= ? AND {IS_GAP}"
+            );
+            self.run(&sql, (&key, revision))?;
+            let sql = format!(
+                "UPDATE message INDEXED BY message_marker SET awaited_in = replace(awaited_in, ?1, '')
+                WHERE {IS_MARKER} AND instr(awaited_in, ?1) AND revision <= ?2 AND state != 'pending'"
             );
             self.run(&sql, (&key, revision))?;
             self.run("UPDATE contact SET cleared = ? WHERE key = ?", (revisions.take(), &key))

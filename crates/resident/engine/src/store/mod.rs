@@ -7,8 +7,10 @@ mod contacts;
 mod events;
 mod family;
 mod gaps;
+mod groups;
 mod history;
 mod marks;
+mod members;
 mod memos;
 mod order;
 mod overdue;
@@ -54,7 +56,7 @@ const MIGRATIONS: [&str; 7] = [
 const SETTINGS: &str = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;
     PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY";
 /// More than the app has.
-const CACHED_STATEMENTS: usize = 200;
+const CACHED_STATEMENTS: usize = 256;
 
 /// Clones share one connection: the client writes through one, and the engine reads through another.
 #[derive(Clone)]
@@ -200,7 +202,8 @@ impl Storage for Store {
                     None => self.run("DELETE FROM record WHERE key = ?", [key.cast_signed()])?,
                 }
             }
-            events.iter().try_for_each(|event| self.record(event, revisions))
+            events.iter().try_for_each(|event| self.record(event, revisions))?;
+            events.iter().try_for_each(|event| self.share_gaps(event, revisions))
         })?)
     }
 }

@@ -33,14 +33,6 @@ export function showDetails(conversation, revision) {
     dir: "auto",
   });
   const rename = () => ask("add_contact", { card, name: newName.value, replace: false }).then(() => dialog.close());
-  const clear = () => {
-    const warning = status().me?.is_desk
-      ? t("Its messages and files are erased from this device. Calls stay in the log, open or closed.")
-      : t(
-          "Its messages and files are erased from this device. Open emergencies stay, and so do messages still on their way.",
-        );
-    showConfirm(t("Clear this conversation?"), warning, t("Clear"), () => ask("clear", { contact, revision }));
-  };
   const dialog = showDialog(
     nameOf(conversation),
     is_walk_up &&
@@ -76,7 +68,7 @@ export function showDetails(conversation, revision) {
     el(
       "div",
       { className: "pair" },
-      closing(t("Clear messages"), clear),
+      closing(t("Clear messages"), () => showClear(contact, revision)),
       trust === "blocked"
         ? closing(t("Unblock"), () => ask("unblock", { contact }))
         : party !== "dispatch" && party !== "caller" && closing(t("Block"), () => showBlock(conversation), "alarming"),
@@ -84,7 +76,20 @@ export function showDetails(conversation, revision) {
   );
 }
 
-/** @param {Conversation} conversation */
+/**
+ * @param {string} contact
+ * @param {number} revision
+ */
+export function showClear(contact, revision) {
+  const warning = status().me?.is_desk
+    ? t("Its messages and files are erased from this device. Calls stay in the log, open or closed.")
+    : t(
+        "Its messages and files are erased from this device. Open emergencies stay, and so do messages still on their way.",
+      );
+  showConfirm(t("Clear this conversation?"), warning, t("Clear"), () => ask("clear", { contact, revision }));
+}
+
+/** @param {import("../words.js").Named} conversation */
 export function showBlock(conversation) {
   const warning = t("All that they send will be thrown away, even an emergency. They are not told.");
   const block = () => ask("set_trust", { contact: conversation.key, trust: "blocked" });

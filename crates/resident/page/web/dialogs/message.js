@@ -3,6 +3,7 @@
 import { ask, status } from "../backend.js";
 import { button, el } from "../dom.js";
 import { showCheckIn } from "../family/check-in.js";
+import { memberName } from "../groups/words.js";
 import { t } from "../language.js";
 import { clock, isUnderWay, ownState } from "../words.js";
 import { copyButton, showConfirm, showDialog } from "./dialog.js";
@@ -19,6 +20,18 @@ export async function showMessage(shown) {
     own ? [own.text, own.meaning] : [t("Arrived"), clock(message.at_ms)],
     ...(handled_at_ms ? [[t("Closed"), clock(handled_at_ms)]] : []),
   ];
+  const copies = (message.group?.copies ?? []).map(({ to, state }) =>
+    el(
+      "li",
+      {},
+      el(
+        "span",
+        {},
+        el("bdi", {}, memberName(to)),
+        el("small", {}, ownState({ ...message, state, group: null })?.text),
+      ),
+    ),
+  );
   const close = () => dialog.close();
   const isLogged = is_emergency && !own && status().me?.is_desk;
   const { party } = await ask("open", { contact: message.contact });
@@ -30,6 +43,7 @@ export async function showMessage(shown) {
   const dialog = showDialog(
     t("Message details"),
     el("dl", {}, ...facts.flatMap(([term, value]) => [el("dt", {}, term), el("dd", {}, value)])),
+    copies.length > 0 && el("ul", { className: "members" }, ...copies),
     el(
       "div",
       { className: "pair" },

@@ -16,7 +16,14 @@ function firstLetter(word) {
 export function avatar({ key, name, is_desk, is_named, party }) {
   const word = name.replace(/^[\p{P}\p{Sm}\s]+/u, "") || name;
   const first = firstLetter(word) ?? "";
-  const face = is_desk || party === "dispatch" ? icon("shield") : is_named ? first.toUpperCase() : icon("person");
+  const face =
+    party === "group"
+      ? icon("people")
+      : is_desk || party === "dispatch"
+        ? icon("shield")
+        : is_named
+          ? first.toUpperCase()
+          : icon("person");
   const circle = el("span", { className: "avatar", ariaHidden: "true" }, face);
   circle.style.setProperty("--hue", String(parseInt(key.slice(0, 4), 16) % 360));
   return circle;

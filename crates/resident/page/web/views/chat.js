@@ -4,6 +4,8 @@ import { ask, hasStarted, status } from "../backend.js";
 import { showDetails } from "../dialogs/details.js";
 import { showEmergency } from "../dialogs/emergency.js";
 import { byId, coalesced, fill, setText } from "../dom.js";
+import { showGroup } from "../groups/dialogs.js";
+import { headcount } from "../groups/words.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
 import { closeChat, onRoute, openChat, openKey, takeTarget } from "../route.js";
@@ -67,7 +69,7 @@ function showNothing() {
  * @param {Thread} shown
  */
 function showHeader(conversation, shown) {
-  const { key, party, home, trust, is_desk, is_walk_up, unread } = conversation;
+  const { key, party, group, home, trust, is_desk, is_walk_up, unread } = conversation;
   const { reach, network, attention } = status();
   const standing = { stranger: t("Not a contact"), accepted: "", verified: t("Verified"), blocked: t("Blocked") }[
     trust
@@ -78,7 +80,7 @@ function showHeader(conversation, shown) {
       : party === "caller"
         ? t("at {gateway}", { gateway: home })
         : t("Home: {home}", { home });
-  const facts = [is_desk && t("Dispatch desk"), standing, is_walk_up && t("Walk-up"), place];
+  const facts = [is_desk && t("Dispatch desk"), standing, is_walk_up && t("Walk-up"), group ? headcount(group) : place];
   byId("chat").hidden = false;
   byId("app").classList.add("chatting");
   fill(byId("chat-avatar"), avatar(conversation));
@@ -91,10 +93,12 @@ function showHeader(conversation, shown) {
   setText(byId("elsewhere"), count > 99 ? "99+" : String(count));
   byId("back").ariaLabel = t("Back to conversations") + (count > 0 ? `: ${count} ${t("unread")}` : "");
 
-  byId("composer").hidden = trust === "blocked";
+  byId("composer").hidden = trust === "blocked" || group?.is_joined === false;
   byId("attach").hidden = byId("send-position").hidden = party === "dispatch" || party === "caller";
-  byId("chat-emergency").onclick = () => showEmergency(conversation);
-  byId("details").onclick = () => showDetails(conversation, shown.revision);
+  byId("chat-emergency").onclick = () => showEmergency(group ? undefined : conversation);
+  byId("details").onclick = () =>
+    group ? showGroup(conversation, group, shown.revision) : showDetails(conversation, shown.revision);
+  byId("details").ariaLabel = byId("details").title = group ? t("Group details") : t("Contact details");
 }
 
 byId("back").onclick = closeChat;

@@ -60,13 +60,16 @@ export class Lines {
     this.hasLater = page.length === PAGE_ROWS;
   }
 
-  /** Handling an emergency is no change of revision, so those that are held are read again. */
-  async rereadEmergencies() {
+  /**
+   * Reads some of those that are held again, as to handle an emergency or to rename a member is no change of revision.
+   * @param {(message: Message) => unknown} isStale
+   */
+  async reread(isStale) {
     let reached = "";
-    for (const { id, place, is_emergency } of [...this.messages]) {
-      if (!is_emergency || place <= reached) continue;
+    for (const { id, place } of this.messages.filter(isStale)) {
+      if (place <= reached) continue;
       const page = await ask("messages_from", { contact: this.contact, first: id });
-      page.filter((it) => it.is_emergency && this.has(it.id)).forEach((it) => this.#merge(it));
+      page.filter((it) => isStale(it) && this.has(it.id)).forEach((it) => this.#merge(it));
       reached = page.at(-1)?.place ?? place;
     }
   }

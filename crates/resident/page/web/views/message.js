@@ -7,6 +7,7 @@ import { saveFile, showViewer } from "../dialogs/viewer.js";
 import { button, el, fill, icon, unseen } from "../dom.js";
 import { itemActions, itemHeading } from "../family/bubble.js";
 import { decode } from "../files.js";
+import { authorName } from "../groups/words.js";
 import { t } from "../language.js";
 import { showIn } from "../pictures.js";
 import { clock, hasFailed, notice, ownState, sentence, size } from "../words.js";
@@ -33,7 +34,7 @@ const PHOTO_REM = 18;
  */
 export function noticeLine(message, count, unfold) {
   const kind = message.overdue ? "pending" : message.state;
-  const isRemark = ["restored", "elsewhere", "discarded", "folded"].includes(kind);
+  const isRemark = ["restored", "elsewhere", "discarded", "folded", "list_changed"].includes(kind);
   const item = el(
     "li",
     { className: `notice ${kind}` },
@@ -71,6 +72,7 @@ export function bubble(message, setting) {
         handled_at_ms ? ` · ${t("Closed")} ${clock(handled_at_ms)}` : "",
       ),
     !own && message.author && el("strong", { className: "author", dir: "auto" }, message.author),
+    message.group?.from && el("strong", { className: "author", dir: "auto" }, authorName(message.group.from)),
     message.may_be_from_block && el("strong", { className: "author" }, t("May have been written while blocked")),
     message.item && itemHeading(message.item),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
@@ -149,7 +151,7 @@ function failure(message) {
  * @param {Setting} setting
  */
 function attachment(message, { name, size_bytes, picture }, { showsPictures, album }) {
-  const isShown = showsPictures || Boolean(ownState(message));
+  const isShown = (showsPictures && message.group?.from?.is_contact !== false) || Boolean(ownState(message));
   const view = () => showViewer(message, isShown ? album() : [message]);
   const opener = button("", picture ? view : () => saveFile(message), "attachment");
   if (picture && isShown) return fill(opener, photo(message.id, name, picture));

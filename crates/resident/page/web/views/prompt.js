@@ -8,6 +8,7 @@ import { showBlock } from "../dialogs/details.js";
 import { button, byId, el, fill } from "../dom.js";
 import { walkUpRisk } from "../family/consent.js";
 import { nameChoice } from "../family/own-name.js";
+import { groupWarning } from "../groups/words.js";
 import { language, t } from "../language.js";
 import { ago } from "../words.js";
 
@@ -29,7 +30,8 @@ export function showPrompt(conversation, isNew) {
   // Reading closes a contact's emergency, unless this is a desk.
   const mustClose = party !== "dispatch" && calls.length > 0 && (isDesk || trust === "stranger" || party === "caller");
   const marks = calls.map(({ id, call }) => [id, call?.stage, call?.by]);
-  const question = JSON.stringify([contact, mustClose ? marks : [trust, consent]]);
+  const caution = conversation.group && groupWarning(conversation.group);
+  const question = JSON.stringify([contact, mustClose ? marks : [trust, consent, caution]]);
   const details = [
     calls.map(({ call, is_demoted, written_at_ms }) => [call, is_demoted, ago(written_at_ms)]),
     open_emergencies,
@@ -62,11 +64,13 @@ export function showPrompt(conversation, isNew) {
   } else if (trust === "blocked") {
     const warning = t("You blocked them. What they send is thrown away, even an emergency.");
     parts = [el("p", {}, warning), answer(t("Unblock"), () => ask("unblock", { contact }))];
+  } else if (caution) {
+    parts = [el("p", {}, caution)];
   } else if (consent === "forbidden") {
     parts = [el("p", {}, t("This network allows only emergency texts to and from a gateway’s own page."))];
   } else if (consent === "awaits_us") {
     parts = [
-      el("p", {}, `${claim} ${walkUpRisk()} ${t("Agree before you write. An emergency always goes.")}`),
+      el("p", {}, `${claim} ${walkUpRisk(conversation)} ${t("Agree before you write. An emergency always goes.")}`),
       trust === "stranger" && answer(t("Block"), () => showBlock(conversation)),
       answer(t("Agree"), () => ask("agree", { contact }), "primary"),
     ];

@@ -83,11 +83,13 @@ export class Thread {
       const wasHandled =
         conversation.open_emergencies !== this.#conversation.open_emergencies ||
         conversation.emergency?.id !== this.#conversation.emergency?.id;
+      const [before, after] = [this.#conversation, conversation].map(({ group }) => JSON.stringify(group?.members));
       this.#conversation = conversation;
       if (isOpening) return this.#goTo(target ?? first_unread, Boolean(target));
 
       const changes = await this.#lines.catchUp();
-      if (wasHandled) await this.#lines.rereadEmergencies();
+      if (wasHandled) await this.#lines.reread((it) => it.is_emergency);
+      if (before !== after) await this.#lines.reread((it) => it.group).then(() => this.#items.clear());
       const written = changes.findLast((change) => ownState(change) && change.id > this.#lastOwn);
       if (written) [this.#lastOwn, this.#unread] = [written.id, undefined];
       if (target || written) await this.#goTo(target, Boolean(target));

@@ -6,7 +6,7 @@ use super::MOST_GROUPS;
 use super::list::{Entry, List, MOST_ENTRIES, Piece, Summary, Title};
 use super::word::{Said, Word};
 use crate::client::Client;
-use crate::seal::is_usable;
+use crate::seal::{Secret, is_usable};
 use crate::{
     Error, Event, GroupEdit, GroupError, GroupEvent, GroupId, LONGEST_NAME_BYTES, MOST_MEMBERS, Member,
     MessageId, Post, Storage, Trust,
@@ -18,6 +18,12 @@ const MOST_EVER_ADDED: usize = MOST_ENTRIES - 4 * MOST_MEMBERS;
 const LARGEST_COPIES_BYTES: usize = 32 << 20;
 
 impl<S: Storage> Client<S> {
+    /// An id that nobody else can guess, even from the label. Whoever knows it could write to the group.
+    pub fn group_id_for(&self, label: MessageId) -> GroupId {
+        let secret = Secret::seeded(b"harbor ids of groups, version 1.", self.identity.signing.as_bytes());
+        GroupId(secret.tag(b"group", &label.0.to_le_bytes()))
+    }
+
     /// The others know the resident by `own_name`. If there is such a group already, nothing happens.
     pub fn make_group(
         &mut self,
@@ -103,7 +109,7 @@ impl<S: Storage> Client<S> {
             replica.list = after;
             newcomers.iter().for_each(|key| replica.forget_peer(key));
             replica.review_denials(now, me);
-            client.tell_of_group(replica.view(id, &me), Some(me), changes);
+            client.events.push(client.changed(replica.view(id, &me), Some(me), changes));
             for to in before.members().filter(|key| *key != me) {
                 // Whoever is removed learns nothing else.
                 let own = || replica.list.turning(&to, replica.list.turn_of(&to));

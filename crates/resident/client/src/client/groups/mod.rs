@@ -70,12 +70,8 @@ impl<S: Storage> Client<S> {
         group
     }
 
-    fn tell_of_group(&mut self, group: Group, by: Option<ResidentKey>, changes: Vec<GroupChange>) {
-        self.events.push(Event::Group(GroupEvent::Changed {
-            group: Box::new(self.localized(group)),
-            by,
-            changes,
-        }));
+    fn changed(&self, group: Group, by: Option<ResidentKey>, changes: Vec<GroupChange>) -> Event {
+        Event::Group(GroupEvent::Changed { group: Box::new(self.localized(group)), by, changes })
     }
 
     /// Whether no node has yet saved some word about this group's list.
@@ -100,15 +96,16 @@ impl<S: Storage> Client<S> {
             self.with_group(id, |client, replica| {
                 replica.note_own_restore(now, me, restore);
                 if replica.list.has(&me) {
-                    client.tell_of_group(replica.view(id, &me), None, Vec::new());
+                    client.events.push(client.changed(replica.view(id, &me), None, Vec::new()));
                 }
                 Ok(())
             })?;
         }
+        let mut news = Vec::new();
         for index in 0..self.events.staged.len() {
             match self.events.staged[index] {
                 Event::Shown { from, pos, ref body, .. } if let Some(said) = Said::of(body) => {
-                    self.hear_of_group(now, from, pos, said)?
+                    news.extend(self.hear_of_group(now, from, pos, said)?.map(|event| (index + 1, event)))
                 }
                 Event::Restored { contact } | Event::Forked { from: contact, .. } => {
                     self.note_in_groups(|replica| replica.note_restore_of(now, contact))
@@ -121,6 +118,8 @@ impl<S: Storage> Client<S> {
                 _ => {}
             }
         }
+        // A change stands before the posts that came after it.
+        news.into_iter().rev().for_each(|(index, event)| self.events.staged.insert(index, event));
         let is_due = |replica: &Replica| replica.due.is_some_and(|at| at <= now) && self.may_keep_up();
         for id in self.groups.those(is_due) {
             self.with_group(id, |client, replica| {
@@ -140,24 +139,28 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn hear_of_group(&mut self, now: Instant, from: ResidentKey, pos: u64, said: Said) -> Result<(), Error> {
+    fn hear_of_group(
+        &mut self,
+        now: Instant,
+        from: ResidentKey,
+        pos: u64,
+        said: Said,
+    ) -> Result<Option<Event>, Error> {
         let (me, id) = (self.card().key, said.group);
         let is_stranger = self.trust_of(&from)? == Trust::Stranger;
         let most = if is_stranger { MOST_GROUPS_FOR_STRANGERS } else { MOST_GROUPS };
         if from.is_stand_in() || from == me || !self.groups.0.contains_key(&id) && !self.make_room(most) {
-            return Ok(());
+            return Ok(None);
         }
         self.with_group(id, |client, replica| {
             let before = replica.view(id, &me);
             let heard = replica.hear(now, [me, from], pos, said);
             let after = replica.view(id, &me);
-            if after != before {
-                client.tell_of_group(after, heard.is_first_hand.then_some(from), heard.changes);
+            if !client.is_displaced() {
+                heard.replies.into_iter().try_for_each(|word| client.say(now, (id, replica), from, word))?;
             }
-            let replies = heard.replies.into_iter().filter(|_| !client.is_displaced());
-            Vec::from_iter(replies)
-                .into_iter()
-                .try_for_each(|word| client.say(now, (id, replica), from, word))
+            let by = heard.is_first_hand.then_some(from);
+            Ok((after != before).then(|| client.changed(after, by, heard.changes)))
         })
     }
 

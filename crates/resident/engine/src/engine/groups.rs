@@ -1,0 +1,183 @@
+//! Making, changing, finding and writing to groups.
+
+use harbor_bundle::{Class, ResidentKey};
+use harbor_client::{Card, GroupEdit, GroupId, Post};
+use harbor_region::NodeId;
+
+use super::Engine;
+use super::sending::pack;
+use super::setup::checked_name;
+use crate::api::{Cause, Consent, Content, Conversation, Group, Label, Member, Message, Party, Problem};
+use crate::party;
+use crate::store::Known;
+use crate::words::is_same_name;
+
+impl Engine {
+    pub(super) fn make_group(
+        &mut self,
+        label: Label,
+        name: &str,
+        members: &[String],
+    ) -> Result<Conversation, Problem> {
+        let edit = self.edit_of(Some(name), members)?;
+        self.take_back_identity()?;
+        let own_name = if self.gives_name { self.name.clone() } else { String::new() };
+        let (now, (client, _)) = (self.now, self.resident()?);
+        let id = client.group_id_for(label.into());
+        client.make_group(now, id, &own_name, edit)?;
+        self.after_change(id)
+    }
+
+    pub(super) fn edit_group(
+        &mut self,
+        group: &str,
+        name: Option<&str>,
+        add: &[String],
+        remove: &[String],
+    ) -> Result<Conversation, Problem> {
+        let id = self.find_group(group)?;
+        let members = self.store.group(&party::group(id))?.members;
+        let remove = remove.iter().map(|who| self.find_member(&members, who)).collect::<Result<_, _>>()?;
+        let edit = GroupEdit { remove, ..self.edit_of(name, add)? };
+        self.take_back_identity()?;
+        let (now, (client, _)) = (self.now, self.resident()?);
+        client.edit_group(now, id, edit)?;
+        self.after_change(id)
+    }
+
+    pub(super) fn leave_group(&mut self, group: &str) -> Result<Conversation, Problem> {
+        self.edit_group(group, None, &[], &[hex::encode(self.viewer()?.0.key.0)])
+    }
+
+    fn after_change(&mut self, id: GroupId) -> Result<Conversation, Problem> {
+        let (now, (client, _)) = (self.now, self.resident()?);
+        client.drive(now)?;
+        self.describe(self.known(&hex::encode(party::group(id).0))?)
+    }
+
+    fn edit_of(&self, name: Option<&str>, add: &[String]) -> Result<GroupEdit, Problem> {
+        let newcomer = |who: &String| {
+            let known = self.known(who)?;
+            if party::of(&known.card.key) != Party::Person {
+                return Err(Problem::invalid("only someone whose card you have can be in a group"));
+            }
+            if self.consent(&known)? == Consent::Forbidden {
+                self.ensure_consent(&known)?;
+            }
+            let on_card = || self.read_card(who).map(|offer| offer.name).unwrap_or_default();
+            let name = if known.name.is_empty() { on_card() } else { known.name };
+            Ok(harbor_client::Member { card: known.card, name, is_walk_up: known.is_walk_up })
+        };
+        let name = name.map(checked_name).transpose()?.map(str::to_owned);
+        Ok(GroupEdit { name, add: add.iter().map(newcomer).collect::<Result<_, _>>()?, remove: Vec::new() })
+    }
+
+    fn find_group(&self, which: &str) -> Result<GroupId, Problem> {
+        let card = self.group_named(which)?.or_else(|| self.find(which).ok());
+        let absent = || Problem::new(Cause::NotFound, format_args!("{which:?} is not a group"));
+        card.and_then(|card| party::group_id(&card.key)).ok_or_else(absent)
+    }
+
+    /// Any member can rename a group, so a name that two share is refused.
+    pub(super) fn group_named(&self, name: &str) -> Result<Option<Card>, Problem> {
+        let mut found = self.store.group_names()?;
+        found.retain(|(_, its_name, _)| is_same_name(its_name, name));
+        if found.iter().any(|&(.., is_joined)| is_joined) {
+            found.retain(|&(.., is_joined)| is_joined);
+        }
+        only(name, found.into_iter().map(|(key, ..)| key))?.map(|key| self.find(&key)).transpose()
+    }
+
+    fn find_member(&self, members: &[Member], who: &str) -> Result<ResidentKey, Problem> {
+        let alike =
+            members.iter().filter(|it| it.key.eq_ignore_ascii_case(who) || is_same_name(&it.name, who));
+        let key = only(who, alike.map(|member| member.key.clone()))?;
+        let key = key.or_else(|| self.find(who).ok().map(|card| hex::encode(card.key.0)));
+        let absent = || Problem::new(Cause::NotFound, format_args!("{who:?} is not in this group"));
+        members.iter().find(|member| Some(&member.key) == key.as_ref()).and_then(key_of).ok_or_else(absent)
+    }
+
+    pub(super) fn describe_group(&self, key: &ResidentKey) -> Result<Option<Group>, Problem> {
+        let Some(id) = party::group_id(key) else { return Ok(None) };
+        let (mut group, region) = (self.store.group(key)?, self.viewer()?.1);
+        for member in &mut group.members {
+            let card = key_of(member).zip(self.store.home_of_member(key, member)?);
+            member.card =
+                card.map(|(key, home)| region.print(Card { key, home }, member.is_walk_up).to_string());
+        }
+        group.is_unsaved = self.client.as_ref().is_some_and(|client| client.has_unsaved_upkeep(id));
+        Ok(Some(group))
+    }
+
+    /// What to ask the gateway about a file. For a group it is all the copies, as if they took one member's way.
+    pub(super) fn load_of(&self, to: Card, bytes: u32) -> Result<(NodeId, u32), Problem> {
+        let mut others = self.store.group(&to.key)?.members;
+        others.retain(|member| !member.is_me);
+        let homes = others.iter().filter_map(|member| self.store.home_of_member(&to.key, member).transpose());
+        let (mut homes, own) = (homes.collect::<Result<Vec<_>, _>>()?, self.viewer()?.0.home);
+        homes.retain(|&home| home != own);
+        let near = if others.is_empty() { to.home } else { own };
+        Ok(homes.first().map_or((near, bytes), |&home| (home, bytes.saturating_mul(homes.len() as u32))))
+    }
+
+    pub(super) fn has_walk_up_member(&self, key: &ResidentKey) -> Result<bool, Problem> {
+        Ok(party::of(key) == Party::Group && self.store.group(key)?.members.iter().any(|it| it.is_walk_up))
+    }
+
+    pub(super) fn post(
+        &mut self,
+        to: &Known,
+        label: Label,
+        content: &Content,
+        only: Option<Vec<ResidentKey>>,
+    ) -> Result<(), Problem> {
+        let (group, body) = (self.find_group(&hex::encode(to.card.key.0))?, pack(content, false)?);
+        if body.class() != Class::Emergency {
+            self.ensure_consent(to)?;
+        }
+        self.ensure_room(body.class())?;
+        self.take_back_identity()?;
+        let (now, (client, region)) = (self.now, self.resident()?);
+        client.send_to_group(
+            now,
+            Post { id: label.into(), group, body, lifetime: region.plan.region.lifetime(), only },
+        )?;
+        Ok(client.drive(now)?)
+    }
+
+    /// It goes only to the members whose copies have failed. More may fail later, and those get a copy of their own.
+    pub(super) fn post_again(
+        &mut self,
+        original: i64,
+        to: &Known,
+        content: &Content,
+    ) -> Result<Option<Message>, Problem> {
+        let mut owed = self.store.copies(original)?;
+        owed.retain(|copy| copy.is_owed);
+        let Some(mut label) = self.store.label_of(original)? else { return Ok(None) };
+        while self.store.message_labelled(label)?.is_some() {
+            label = label.of_copy();
+        }
+        self.post(to, label, content, Some(owed.iter().map(|copy| copy.member).collect()))?;
+        for copy in owed {
+            // One that is only overdue is still being sent.
+            let now = self.now;
+            self.resident()?.0.cancel(now, copy.label.into())?;
+            self.store.mark_copy_resent(copy.label)?;
+        }
+        Ok(self.store.message_labelled(label)?)
+    }
+}
+
+fn key_of(member: &Member) -> Option<ResidentKey> {
+    hex::FromHex::from_hex(&member.key).ok().map(ResidentKey)
+}
+
+fn only(name: &str, keys: impl Iterator<Item = String>) -> Result<Option<String>, Problem> {
+    let mut keys = Vec::from_iter(keys);
+    if keys.len() > 1 {
+        let keys = keys.join(", ");
+        return Err(Problem::invalid(format_args!("{name} may be any of: {keys}; give the key")));
+    }
+    Ok(keys.pop())
+}

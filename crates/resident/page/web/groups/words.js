@@ -1,0 +1,76 @@
+// A group's members, changes and copies in a resident's words.
+
+import { isolated, locale, t } from "../language.js";
+
+/** @import {Group, GroupLine, Member} from "../types.js" */
+
+/**
+ * Only a contact's name is the resident's own. Any member can give another name, so that one has the start of a key.
+ * @param {Member} member
+ */
+export function memberName({ key, name, is_contact, is_me }) {
+  if (is_me) return t("You");
+  const start = key.slice(0, 6).toUpperCase();
+  return is_contact ? name : name ? `~${name} (${start})` : `${t("Unknown")} ${start}`;
+}
+
+/** @param {Member} member */
+export function authorName(member) {
+  return memberName(member) + (member.standing === "unlisted" ? ` · ${t("Not in the group")}` : "");
+}
+
+/** @param {Group} group */
+export function headcount({ is_joined, members }) {
+  if (!is_joined) return t("Not in the group");
+  return members.length > 1 ? t("{count} members", { count: members.length }) : t("Only you");
+}
+
+/** @param {GroupLine} line */
+export function changeNotice({ from, change }) {
+  if (!change) return "";
+  const list = (/** @type {Member[]} */ members) =>
+    members.map((it) => isolated(memberName(it))).join(locale.startsWith("zh") ? "、" : ", ");
+  const isAuthor = (/** @type {Member} */ member) => member.key === from?.key;
+  const [added, removed] = [change.added, change.removed].map((members) =>
+    members.filter((it) => !isAuthor(it) && !it.is_me),
+  );
+  const facts = [
+    change.name !== null && t("Named “{name}”", { name: change.name }),
+    !from?.is_me && change.added.some((it) => it.is_me) && t("You were added"),
+    !from?.is_me && change.removed.some((it) => it.is_me) && t("You were removed"),
+    added.length > 0 && t("Added: {names}", { names: list(added) }),
+    removed.length > 0 && t("Removed: {names}", { names: list(removed) }),
+  ].filter(Boolean);
+  if (!from) return facts.join(" · ");
+  const name = memberName(from);
+  if (facts.length > 0) facts.push(from.is_me ? t("by you") : t("by {name}", { name }));
+  if (change.removed.some(isAuthor)) facts.push(from.is_me ? t("You left") : t("{name} left", { name }));
+  return facts.join(" · ");
+}
+
+/**
+ * A member's messages to the group and to the resident alone are numbered together, so a gap may be either.
+ * @param {Member} member
+ */
+export function whoseGap(member) {
+  return t("From {name}, to this group or to you", { name: memberName(member) });
+}
+
+/**
+ * Nothing, unless some have it and some don't.
+ * @param {GroupLine | null} line
+ */
+export function partlyDelivered(line) {
+  const [count, all] = [line?.copies.filter(({ state }) => state === "delivered").length, line?.copies.length];
+  return count && all && count < all ? t("Delivered to {count} of {all}", { count, all }) : undefined;
+}
+
+/** @param {Group} group */
+export function groupWarning({ is_joined, is_from_backup }) {
+  if (!is_joined) return t("You are not in this group, so you can’t write to it. Any member can add you.");
+  return is_from_backup
+    ? t(
+        "This list of members is from your backup. Until a member confirms it, someone who was removed may get what you write.",
+      )
+    : undefined;
+}
