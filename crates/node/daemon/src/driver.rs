@@ -206,6 +206,7 @@ impl Daemon {
         daemon.handle_input(daemon.setup.signed_plan(true));
         daemon.setup.offered_plan().into_iter().for_each(|plan| daemon.handle_input(plan));
         daemon.open_modems();
+        harbor_system::release_freed_memory();
         Ok(daemon)
     }
 
@@ -450,6 +451,7 @@ impl Daemon {
             self.open_modems();
         }
         self.setup.offered_plan().into_iter().for_each(|plan| self.handle_input(plan));
+        harbor_system::release_freed_memory();
         tracing::info!(serial = self.setup.plan.serial, "reloaded");
     }
 
