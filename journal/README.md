@@ -20,6 +20,8 @@ Each file records one design decision: the problem, the options that were tried 
 - [alerts-of-colleagues](alerts-of-colleagues.md): Revising another alerter's alert, and asking for the time
 - [text-compression](text-compression.md): Compressing one short text with a fixed model
 - [calls](calls.md): Tickets, the dispatchers' key, and moving on from a dark desk
+- [enrolment](enrolment.md): Enrolling with three desks, and how the others learn a name
+- [lifetime](lifetime.md): What else hung on 72 hours
 - [calls-at-gateways](calls-at-gateways.md): A call as one value that only gateways move
 
 ## The app and phones
@@ -120,6 +122,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/rounds-and-holders](checks/rounds-and-holders.md): How a model stalled rounds with noise and a dead hub, and what it tried on relays
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
+- [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
