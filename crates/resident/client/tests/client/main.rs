@@ -13,6 +13,7 @@ mod devices;
 mod forgery;
 mod forks;
 mod gap_times;
+mod groups;
 mod lifetimes;
 mod lives;
 mod naming;

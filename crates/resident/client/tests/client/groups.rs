@@ -1,0 +1,285 @@
+//! Groups: who gets a copy, whose word changes the list, and that the lists come to agree.
+
+use harbor_bundle::Class;
+use harbor_client::{
+    Body, Draft, Error, Event, Group, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, MOST_MEMBERS,
+    Member, MessageId, Part, Post, Trust,
+};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::world::{A, B, C, World, secs};
+
+const D: usize = 3;
+const E: usize = 4;
+const FAMILY: GroupId = GroupId(*b"family");
+
+impl World {
+    fn edit_of(&self, add: &[usize], remove: &[usize]) -> GroupEdit {
+        let member =
+            |&who: &usize| Member { card: self.card(who), name: "ñ".repeat(100), is_walk_up: false };
+        let remove = remove.iter().map(|&who| self.card(who).key).collect();
+        GroupEdit { name: None, add: add.iter().map(member).collect(), remove }
+    }
+
+    /// A has made a group of the first few, who are otherwise strangers.
+    fn with_group(apps: usize, members: usize) -> Self {
+        let mut world = Self::strangers(apps);
+        let edit =
+            GroupEdit { name: Some("Family".into()), ..world.edit_of(&Vec::from_iter(1..members), &[]) };
+        world.apps[A].make_group(world.now, FAMILY, "Ana", edit).expect("there is room");
+        world.pump(A);
+        world.flush();
+        world
+    }
+
+    fn edit(&mut self, who: usize, add: &[usize], remove: &[usize]) -> Result<(), Error> {
+        self.apply(who, self.edit_of(add, remove))
+    }
+
+    fn apply(&mut self, who: usize, edit: GroupEdit) -> Result<(), Error> {
+        let outcome = self.apps[who].edit_group(self.now, FAMILY, edit);
+        self.pump(who);
+        outcome
+    }
+
+    fn post(&mut self, who: usize, text: &str) -> Result<(), Error> {
+        let (id, body) =
+            (MessageId(self.history(who).len() as u64), Body::pack(Class::Normal, text.as_bytes()));
+        let post = Post { id, group: FAMILY, body, lifetime: Draft::DEFAULT_LIFETIME, only: None };
+        let outcome = self.apps[who].send_to_group(self.now, post);
+        self.pump(who);
+        outcome
+    }
+
+    fn family(&self, who: usize) -> Option<Group> {
+        self.apps[who].group(FAMILY).filter(|group| group.is_joined)
+    }
+
+    fn listed(&self, who: usize) -> Vec<usize> {
+        let members = self.family(who).map_or(Vec::new(), |group| group.members);
+        (0..self.apps.len()).filter(|&other| members.iter().any(|it| it.card == self.card(other))).collect()
+    }
+
+    fn posts(&self, who: usize) -> Vec<(usize, String)> {
+        let read = |event: &Event| match event {
+            Event::Shown { from, body, .. } if body.in_group() == Some(InGroup::Post(FAMILY)) => {
+                let sender = (0..self.apps.len()).find(|&it| self.card(it).key == *from)?;
+                Some((sender, String::from_utf8(body.unpack().ok()?).ok()?))
+            }
+            _ => None,
+        };
+        self.history(who).iter().filter_map(read).collect()
+    }
+
+    fn messages_sent(&self) -> usize {
+        let events = (0..self.apps.len()).flat_map(|who| self.history(who));
+        events.filter(|event| matches!(event, Event::Queued { .. })).count()
+    }
+
+    #[track_caller]
+    fn assert_members(&self, members: &[usize]) {
+        for who in 0..self.apps.len() {
+            assert_eq!(self.listed(who), if members.contains(&who) { members } else { &[] }, "at {who}");
+        }
+    }
+
+    /// What a dishonest app could send: a change that gives someone any turn.
+    fn claim(&mut self, from: usize, to: usize, (subject, turn): (usize, u64)) {
+        let entry = (Member { card: self.card(subject), name: String::new(), is_walk_up: false }, turn);
+        let said = (FAMILY, [0u8; 3], 1u8, None::<()>, vec![entry]);
+        let body = Body::wordless().with(Part::Group(postcard::to_allocvec(&said).expect("it encodes")));
+        assert_eq!(body.in_group(), Some(InGroup::Upkeep(FAMILY)));
+        let draft = Draft { id: MessageId(turn), to: self.card(to), body, lifetime: Draft::DEFAULT_LIFETIME };
+        self.apps[from].send(self.now, draft).expect("the card is sound");
+        self.pump(from);
+    }
+}
+
+#[test]
+fn members_who_are_strangers_read_each_other_and_each_copy_has_its_receipt() -> Result<(), Error> {
+    let mut world = World::with_group(4, 3);
+    world.assert_members(&[A, B, C]);
+    world.post(B, "We are at the school")?;
+    let Some(Event::Group(GroupEvent::Posted { copies, .. })) =
+        world.history(B).iter().rfind(|event| matches!(event, Event::Group(_))).cloned()
+    else {
+        panic!("it was posted")
+    };
+    let for_c = world.take_air().into_iter().find(|it| it.is_message() && world.recipient(it) == C).unwrap();
+    world.hand(C, &for_c);
+    world.flush();
+    let have =
+        |world: &World| Vec::from_iter(copies.iter().filter(|it| world.is_delivered(B, it.1)).map(|it| it.0));
+    assert_eq!(have(&world), [world.card(C).key]);
+    world.calm(2);
+    assert_eq!(have(&world).len(), 2);
+    assert_eq!([A, C, D].map(|who| world.posts(who).len()), [1, 1, 0]);
+    assert_eq!(world.posts(C), [(B, "We are at the school".into())]);
+    assert!(world.apps[B].contacts()?.iter().all(|contact| contact.trust == Trust::Stranger));
+    Ok(())
+}
+
+#[test]
+fn a_group_has_32_members_and_a_lone_change_costs_one_message_for_each() -> Result<(), Error> {
+    let mut world = World::with_group(MOST_MEMBERS + 1, MOST_MEMBERS);
+    assert!(matches!(world.edit(B, &[32], &[]), Err(Error::Group(GroupError::TooManyMembers))));
+    world.edit(B, &[], &[31])?;
+    world.calm(1);
+    world.edit(C, &[32], &[])?;
+    world.calm(1);
+    world.edit(A, &[], &[A])?;
+    world.calm(2);
+    world.assert_members(&Vec::from_iter((1..31).chain([32])));
+    assert_eq!(world.messages_sent(), 4 * 31);
+    Ok(())
+}
+
+#[test]
+fn additions_that_cross_both_hold_and_are_not_told_by_everyone_to_everyone() -> Result<(), Error> {
+    let mut world = World::with_group(MOST_MEMBERS + 1, MOST_MEMBERS - 1);
+    let before = world.messages_sent();
+    world.edit(A, &[31], &[])?;
+    world.edit(B, &[32], &[])?;
+    world.calm(5);
+    world.assert_members(&Vec::from_iter(0..33));
+    assert!(world.messages_sent() - before < 10 * MOST_MEMBERS, "{}", world.messages_sent() - before);
+    Ok(())
+}
+
+#[test]
+fn a_removed_member_is_sent_nothing_new_and_can_change_nothing() -> Result<(), Error> {
+    let mut world = World::with_group(4, 3);
+    world.edit(A, &[], &[C])?;
+    world.calm(1);
+    assert!(matches!(world.post(C, "Hello?"), Err(Error::Group(GroupError::NotJoined))));
+    world.post(B, "The key is under the pot")?;
+    assert!(world.air.iter().all(|parcel| world.recipient(parcel) != C));
+    assert!(world.air.clone().iter().all(|parcel| !world.hand(C, parcel)));
+    [(C, 3), (D, 1), (A, 2)].into_iter().for_each(|claim| world.claim(C, B, claim));
+    world.claim(D, B, (D, 1));
+    world.calm(3);
+    world.assert_members(&[A, B]);
+    world.edit(B, &[C], &[])?;
+    world.calm(1);
+    world.assert_members(&[A, B, C]);
+    assert_eq!(world.posts(C), []);
+    Ok(())
+}
+
+#[test]
+fn no_member_can_make_herself_or_another_impossible_to_remove() -> Result<(), Error> {
+    let mut world = World::with_group(4, 4);
+    world.claim(C, B, (C, 101));
+    world.claim(C, B, (D, u64::MAX));
+    world.edit(A, &[], &[C, D])?;
+    world.calm(3);
+    world.assert_members(&[A, B]);
+    Ok(())
+}
+
+#[test]
+fn whoever_a_removed_member_adds_learns_that_nobody_took_it() -> Result<(), Error> {
+    let mut world = World::with_group(4, 3);
+    world.edit(A, &[], &[B])?;
+    world.edit(B, &[D], &[])?;
+    world.calm(5);
+    world.assert_members(&[A, C]);
+    world.edit(C, &[D], &[])?;
+    world.calm(5);
+    world.assert_members(&[A, C, D]);
+    assert_eq!(world.family(D).unwrap().unaware, []);
+    Ok(())
+}
+
+#[test]
+fn lists_agree_after_a_partition_that_outlasts_every_message() -> Result<(), Error> {
+    let mut world = World::with_group(5, 4);
+    world.edit(A, &[E], &[])?;
+    world.edit(B, &[], &[C])?;
+    world.wait(Draft::DEFAULT_LIFETIME * 2 + secs(3600));
+    world.take_air();
+    world.calm(5);
+    world.assert_members(&[A, B, D, E]);
+    Ok(())
+}
+
+#[test]
+fn a_restored_app_doubts_its_list_until_a_member_has_put_it_right() -> Result<(), Error> {
+    for removed in [&[][..], &[C], &[B]] {
+        let mut world = World::with_group(3, 3);
+        let backup = world.backup(B);
+        world.edit(A, &[], removed)?;
+        world.calm(1);
+        world.restore(B, backup, true);
+        assert!(world.family(B).unwrap().is_from_backup);
+        world.calm(5);
+        world.assert_members(&Vec::from_iter([A, B, C].into_iter().filter(|who| !removed.contains(who))));
+        assert!(world.family(B).is_none_or(|group| !group.is_from_backup));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_group_that_a_backup_lacks_comes_back_with_its_next_message() -> Result<(), Error> {
+    let mut world = World::with_group(3, 2);
+    let backup = world.backup(C);
+    world.edit(A, &[C], &[])?;
+    world.calm(1);
+    world.restore(C, backup, true);
+    world.post(A, "Is everyone in?")?;
+    world.calm(5);
+    world.assert_members(&[A, B, C]);
+    assert_eq!(world.posts(C), [(A, "Is everyone in?".into())]);
+    Ok(())
+}
+
+/// Nobody writes after the changes, so only the apps' own words can bring the lists together.
+#[test]
+fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
+    const APPS: usize = 6;
+    let seeds = std::env::var("GROUP_SEEDS").map_or(40, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut world, rng) =
+            (World::with_group(APPS, 3), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let share = rng.random_range(0.05..0.7);
+        for step in 0..rng.random_range(2..25) {
+            let [who, other] = [(); 2].map(|()| rng.random_range(0..APPS));
+            let outcome = match rng.random_range(0..9) {
+                0..4 => world.edit(who, &[other], &[]),
+                4..6 => world.edit(who, &[], &[other]),
+                6 => world.apply(who, GroupEdit { name: Some(step.to_string()), ..GroupEdit::default() }),
+                7 => world.post(who, "ok"),
+                _ => {
+                    world.restart(who);
+                    Ok(())
+                }
+            };
+            assert!(matches!(outcome, Ok(()) | Err(Error::Group(_))));
+            let mut air = world.take_air();
+            air.shuffle(rng);
+            for parcel in air {
+                match rng.random_bool(share) {
+                    true => _ = world.hand(world.recipient(&parcel), &parcel),
+                    false => world.air.push(parcel),
+                }
+            }
+            world.wait(secs(rng.random_range(0..5)));
+        }
+        world.air.shuffle(rng);
+        world.calm(30);
+        for (who, ours) in (0..APPS).filter_map(|who| Some((who, world.family(who)?))) {
+            for other in world.listed(who) {
+                if ours.unaware.contains(&world.card(other).key) {
+                    assert!(!world.listed(other).contains(&who), "seed {seed}: {other} lists {who}");
+                } else {
+                    assert_eq!(world.listed(other), world.listed(who), "seed {seed}: {other} and {who}");
+                    assert_eq!(world.family(other).unwrap().name, ours.name, "seed {seed}");
+                }
+            }
+        }
+        let sent = world.messages_sent();
+        world.calm(30);
+        assert_eq!(world.messages_sent(), sent, "seed {seed}: they never fall silent");
+    }
+}
