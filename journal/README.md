@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [receipts](receipts.md): Sending fewer receipts by radio
 - [trains](trains.md): One tag for several texts to the same person
 - [first-texts](first-texts.md): First texts first, the cheapest next, and a share that grows with the crowd
+- [check-ins](check-ins.md): "I'm safe" in two bytes, replacing one that is queued, and names in first messages
 - [bytes-on-the-air](bytes-on-the-air.md): What a text costs on each radio hop, and its floor
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
 - [conversation-log](conversation-log.md): Naming a message apart from its envelope, so that a restore renumbers nothing
