@@ -1,14 +1,15 @@
 //! The fault simulator's trials with check-ins and groups.
 
-use harbor_faults::{Harsh, Script, Trial};
+use harbor_faults::{Harsh, Script, Trial, play_seeds};
 use harbor_scenario::{History, HistoryWriter, What};
 
 const KINDS: [Harsh; 4] = [Harsh::UntoldRestores, Harsh::Pockets, Harsh::CheckIns, Harsh::Groups];
 
 #[test]
 fn the_first_seeds_pass_with_check_ins_and_groups() {
-    for seed in 1..41 {
-        Trial::draw(seed).with(&KINDS).play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    let threads = std::thread::available_parallelism().unwrap();
+    for (seed, verdict) in play_seeds(1..41, &KINDS, threads, |_, _| {}) {
+        verdict.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
 

@@ -218,10 +218,10 @@ impl Replica {
         }
         (self.list, self.is_doubtful) = (list, false);
         self.sponsor = (!matches!(word, Word::Invitation { is_new: true, .. })).then_some(from);
-        for peer in self.peers.values_mut() {
-            (peer.is_unaware, peer.is_warned, peer.owed.news) = (false, false, true);
+        for (key, peer) in &mut self.peers {
+            (peer.is_unaware, peer.is_warned) = (false, false);
+            peer.owed.news |= self.list.has(key);
         }
-        self.peers.retain(|key, _| self.list.has(key) || !self.list.entries.contains_key(key));
         vec![GroupChange::Added(me)]
     }
 
