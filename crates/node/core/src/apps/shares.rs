@@ -68,6 +68,8 @@ const CALL_MEMORY: Duration = Duration::from_secs(3600);
 /// A key's calls count as first ones up to this many bytes in each such time. It is about the longest call, so a
 /// flood of keys gains nothing by it, and a resident's few short calls lose nothing to one.
 const FIRST_CALL_BYTES: f64 = 320.0;
+/// A first call of up to this waits for no flood of longer ones. It has room for a stranger's key and two sentences.
+const SHORT_CALL_BYTES: f64 = 144.0;
 /// A key is held to owe at most this many times as much.
 const MOST_CALLS_OWED: f64 = 8.0;
 
@@ -109,6 +111,8 @@ struct Pools {
     bytes: [[Instant; 2]; 3],
     first_texts: Instant,
     first_calls: Instant,
+    /// The same, but for the short ones alone.
+    short_calls: Instant,
     further_calls: Instant,
     repeats: Instant,
     replies: Instant,
@@ -260,6 +264,7 @@ impl Ledger {
 
     fn charge_call(&mut self, cost: f64, owed: f64) -> Option<Duration> {
         let mut account = self.account;
+        let is_short = account.replies == 0 && owed <= 1.0 && cost <= SHORT_CALL_BYTES && !self.is_desk;
         let (meter, pool) = if account.replies > 0 {
             account.replies -= 1;
             (FIRST_CALLS, &mut self.pools.replies)
@@ -273,12 +278,17 @@ impl Ledger {
             let limit_s = FURTHER_CALLS.limit_s * (2.0 / owed).min(1.0);
             match owed > 1.0 {
                 true => (Meter { limit_s, ..FURTHER_CALLS }, &mut self.pools.further_calls),
+                false if is_short => (FIRST_CALLS, &mut self.pools.short_calls),
                 false => (FIRST_CALLS, &mut self.pools.first_calls),
             }
         };
         let lenient =
             Meter { limit_s: meter.limit_s * if self.needs_air { 1.0 } else { IP_FACTOR }, ..meter };
         let deferral = if self.is_desk { Duration::ZERO } else { lenient.charge(self.now, pool, cost)? };
+        if is_short {
+            // It goes before the long ones, and takes its bytes from their share.
+            Meter { limit_s: f64::INFINITY, ..meter }.charge(self.now, &mut self.pools.first_calls, cost);
+        }
         self.account = account;
         Some(deferral.min(Duration::from_secs_f64(meter.limit_s)))
     }
@@ -457,6 +467,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_flood_of_long_first_calls_defers_no_short_one_and_yields_to_it() {
+        let mut shares = Shares::default();
+        let mut fresh = |at_s, keys: std::ops::Range<u32>, bytes| {
+            let stamps = keys.map(|key| send(&mut shares, at_s, key, Kind::Emergency, bytes));
+            Vec::from_iter(stamps.filter(|it| it.0 == Standing::Fresh))
+        };
+        assert_eq!(fresh(0, 0..200, 260).len(), 59);
+        assert_eq!(fresh(0, 200..230, 88), [UNSTAMPED; 30]);
+        assert_eq!([fresh(150, 300..400, 260).len(), fresh(300, 400..500, 260).len()], [0, 11]);
     }
 
     #[test]
