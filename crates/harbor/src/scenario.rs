@@ -19,7 +19,7 @@ pub struct Args {
     #[command(flatten)]
     variant: Variant,
     /// Write nothing, but read this scenario folder and report any mistake in it
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["name", "seed", "map", "nodes", "residents", "counties", "is_control"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["name", "seed", "map", "nodes", "residents", "satellites", "counties", "is_control"])]
     validate: Option<PathBuf>,
 }
 

@@ -19,7 +19,10 @@ use rand_chacha::ChaCha8Rng;
 pub use stories::own::{BURST, TooFewResidents, storm_on};
 use stories::{alerts, calls, county, real, small, strains};
 
-/// From two districts, up to five times the size that the network is designed for.
+/// A hurricane takes cities too, so a region this large has more people for each node than Harbor Reach.
+const DENSE_FROM_NODES: usize = 1000;
+const DENSE_RESIDENTS_EACH_NODE: usize = 100;
+/// From two districts, up to the size that the network is designed for.
 const COUNTY_NODES: RangeInclusive<usize> = 2 * county::DISTRICT_NODES..=5000;
 const COUNTY_RESIDENTS: RangeInclusive<usize> = 100..=1_000_000;
 
@@ -81,6 +84,8 @@ pub enum Story {
     MuteGateways,
     /// A tenth of the county flees to shelters, and its nodes are destroyed
     Evacuation,
+    /// A front cuts the fiber link by link, from west to east in 15 minutes, under four times the usual traffic
+    Front,
     /// A 6-hour cut, and an hourly ferry with a gateway aboard
     Ferry,
     /// An hour without messages, half of it with the fiber cut
@@ -126,6 +131,9 @@ pub struct Variant {
     /// A county's residents, in place of the story's number; traffic grows with it
     #[arg(long)]
     pub residents: Option<usize>,
+    /// Give this share of the districts a satellite terminal, such as 0.1
+    #[arg(long, value_name = "SHARE")]
+    pub satellites: Option<f64>,
     /// Deal the districts out to this many operators, who have treaties with their neighbours
     #[arg(long)]
     pub counties: Option<usize>,
@@ -144,6 +152,8 @@ pub enum VariantError {
     Residents,
     #[error("--counties may be from 1 to {0}, as each needs a district")]
     Counties(usize),
+    #[error("--satellites is a share of the districts, from 0 to 1")]
+    Satellites,
     #[error("the scenario {0} has no control; only those of a real storm do")]
     NoControl(Story),
 }
@@ -161,13 +171,17 @@ impl Story {
 
     /// A county's nodes are rounded up to whole districts.
     pub fn generate_as(self, variant: Variant) -> Result<Scenario, VariantError> {
-        let Variant { nodes, residents, counties, is_control, .. } = variant;
-        if nodes.or(residents).or(counties).is_some() && self.usual_nodes().is_none() {
+        let Variant { nodes, residents, counties, satellites, is_control, .. } = variant;
+        if (nodes.or(residents).or(counties).is_some() || satellites.is_some())
+            && self.usual_nodes().is_none()
+        {
             Err(VariantError::Fixed(self))
         } else if nodes.is_some_and(|nodes| !COUNTY_NODES.contains(&nodes)) {
             Err(VariantError::Nodes)
         } else if residents.is_some_and(|residents| !COUNTY_RESIDENTS.contains(&residents)) {
             Err(VariantError::Residents)
+        } else if satellites.is_some_and(|share| !(0.0..=1.0).contains(&share)) {
+            Err(VariantError::Satellites)
         } else if is_control && !self.has_control() {
             Err(VariantError::NoControl(self))
         } else {
@@ -205,21 +219,25 @@ impl Story {
             WipedHomes | RealStorm => Some(100),
             Coast => Some(300),
             Storm | StormCrashes | StormLong | Calls | CallsUntaken | Alerts | Evacuation | Ferry | Quiet
-            | ThreeDays | CheckIns => Some(county::NODES),
+            | ThreeDays | Front | CheckIns => Some(county::NODES),
             Thousand => Some(1000),
         }
     }
 
-    fn tell(self, Variant { seed, map, nodes, residents, is_control, .. }: Variant) -> Scenario {
+    fn tell(self, Variant { seed, map, nodes, residents, satellites, is_control, .. }: Variant) -> Scenario {
         let nodes = nodes.or(self.usual_nodes()).unwrap_or_default();
-        let residents = residents.or((self == Self::Thousand).then_some(100 * nodes));
+        let is_dense = self == Self::Thousand || nodes >= DENSE_FROM_NODES && self != Self::Coast;
+        let residents = residents.or(is_dense.then_some(DENSE_RESIDENTS_EACH_NODE * nodes));
         let rng = || ChaCha8Rng::seed_from_u64(seed);
         let village = || small::in_village(map, rng());
-        let county = || {
-            let mut script = county::on(map, nodes, residents, rng());
+        let varied = |mut script: script::Script| {
             script.is_control = is_control;
+            if let Some(share) = satellites.filter(|&share| share > 0.0) {
+                script.land.add_satellites(share);
+            }
             script
         };
+        let county = || varied(county::on(map, nodes, residents, rng()));
         let mut scenario = match self {
             Self::Village => small::village(village()),
             Self::Blackouts => small::blackouts(village()),
@@ -242,10 +260,11 @@ impl Story {
             Self::CallsUntaken => calls::untaken(county()),
             Self::MuteGateways => strains::mute_gateways(county()),
             Self::Evacuation => county::evacuation(county()),
+            Self::Front => county::front(county()),
             Self::Ferry => county::ferry(county()),
             Self::Quiet => county::quiet(county()),
             Self::ThreeDays => county::three_days(county()),
-            Self::Coast => county::coast(nodes, residents, rng()),
+            Self::Coast => county::coast(varied(county::on_coast(nodes, residents, rng()))),
             Self::LostGateways => real::lost_gateways(county(), 10.0),
             Self::LostGatewaysLater => real::lost_gateways(county(), 600.0),
             Self::LostHomes => real::lost_homes(county()),

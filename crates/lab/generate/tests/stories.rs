@@ -168,3 +168,33 @@ fn in_place_of_the_burst_30_000_residents_check_in_to_four_relatives_each() {
     }
     assert!(relatives.len() == 30_000 && relatives.values().all(|them| them.len() == 4));
 }
+
+#[test]
+fn satellites_are_spread_out_and_change_no_message() {
+    let variant = Variant { residents: Some(500), ..sized(1000) };
+    let [plain, linked] = [None, Some(0.1)]
+        .map(|satellites| Story::Storm.generate_as(Variant { satellites, ..variant }).unwrap());
+    assert!(steps(&plain) == steps(&linked));
+    let region = &linked.region;
+    let terminals =
+        Vec::from_iter(region.links.iter().filter(|it| it.medium == Medium::Satellite).map(|it| it.a));
+    assert_eq!(terminals.len(), 4);
+    let is_served = |node| terminals.iter().any(|&terminal| region.distance_km(node, terminal) < 32.0);
+    assert!(plain.region.node_ids().all(is_served));
+    let too_many = Story::Storm.generate_as(Variant { satellites: Some(1.5), ..variant });
+    assert_eq!(too_many.err(), Some(VariantError::Satellites));
+}
+
+#[test]
+fn a_front_cuts_each_fiber_once_from_west_to_east() {
+    let front = Story::Front.generate_as(Variant { residents: Some(100), ..sized(750) }).unwrap();
+    let cuts = steps(&front).into_iter().filter_map(|step| match step.action {
+        Action::Cut { paths, .. } => {
+            Some(front.region.node(front.region.links[paths.links[0].index()].a).x_km)
+        }
+        _ => None,
+    });
+    let easts_km = Vec::from_iter(cuts);
+    assert_eq!(easts_km.len(), front.region.links.iter().filter(|it| it.medium == Medium::Fiber).count());
+    assert!(easts_km.is_sorted_by(|earlier, later| *earlier < later + 6.0));
+}

@@ -2,6 +2,7 @@
 
 mod grid;
 mod own;
+mod satellites;
 mod shore;
 
 use std::time::Duration;
@@ -53,9 +54,13 @@ pub fn borders(places: &[[f64; 2]]) -> Vec<[usize; 2]> {
 
 /// For each node, its county. Each has a run of districts, which begin at their relays. The error is the most that there can be.
 pub fn counties(region: &Region, count: usize) -> Result<Vec<String>, usize> {
-    let relays = Vec::from_iter(region.node_ids().filter(|&node| region.node(node).kind == NodeKind::Relay));
+    let is_hub = |node| region.node(node).name == satellites::HUB;
+    let relays = Vec::from_iter(
+        region.node_ids().filter(|&node| region.node(node).kind == NodeKind::Relay && !is_hub(node)),
+    );
     let district = |node| relays.partition_point(|&relay| relay <= node).saturating_sub(1);
-    let names = region.node_ids().map(|node| format!("county-{:02}", district(node) * count / relays.len()));
+    let county = |node| format!("county-{:02}", district(node) * count / relays.len());
+    let names = region.node_ids().map(|node| if is_hub(node) { "state".into() } else { county(node) });
     (1..=relays.len()).contains(&count).then(|| names.collect()).ok_or(relays.len())
 }
 

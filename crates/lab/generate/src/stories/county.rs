@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::{Medium, NodeKind, Window};
-use harbor_scenario::{Action, Body, CheckIn, Message, ResidentId, Scenario, StartDisk};
+use harbor_scenario::{Action, Body, CheckIn, Message, Paths, ResidentId, Scenario, StartDisk};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -163,6 +163,19 @@ pub fn evacuation(mut script: Script) -> Scenario {
     script.end(12.0 * HOUR_S)
 }
 
+pub fn front(mut script: Script) -> Scenario {
+    let region = script.land.region.clone();
+    let fiber = Paths::of_carrier(&region, Some(Medium::Fiber)).links;
+    let easts_km = Vec::from_iter(fiber.iter().map(|link| region.node(region.links[link.index()].a).x_km));
+    let [west_km, east_km] = [f64::min, f64::max].map(|pick| easts_km.iter().copied().fold(f64::NAN, pick));
+    for (link, km) in fiber.into_iter().zip(easts_km) {
+        let t_s = CUT_S + 840.0 * (km - west_km) / (east_km - west_km) + script.rng.random_range(0.0..60.0);
+        script.at(t_s, Action::Cut { paths: Paths { links: vec![link], channels: Vec::new() }, from: None });
+    }
+    script.traffic(0.0..HOUR_S, 4.0 * CALM_PER_S * scale(&script), 2.0 * STORM_EMERGENCY_SHARE);
+    script.end(12.0 * HOUR_S)
+}
+
 pub fn ferry(mut script: Script) -> Scenario {
     const MOST_PORTS: usize = 10;
     let land = &mut script.land;
@@ -199,10 +212,13 @@ pub fn three_days(mut script: Script) -> Scenario {
 
 /// All traffic between two parts of a coast crosses the same channels, so it has a third of the
 /// grid's people for each node.
-pub fn coast(nodes: usize, residents: Option<usize>, mut rng: ChaCha8Rng) -> Scenario {
+pub fn on_coast(nodes: usize, residents: Option<usize>, mut rng: ChaCha8Rng) -> Script {
     let land = Land::coast(nodes.div_ceil(DISTRICT_NODES), RADIOS_EACH, &mut rng);
     let residents = residents.unwrap_or(residents_for(&land) / 3);
-    let mut script = Script::new(land, residents, 1, rng);
+    Script::new(land, residents, 1, rng)
+}
+
+pub fn coast(mut script: Script) -> Scenario {
     weather(&mut script, 12.0 * HOUR_S);
     script.end(12.0 * HOUR_S + 600.0)
 }
