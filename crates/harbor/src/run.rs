@@ -45,9 +45,9 @@ struct SpreadArgs {
     /// This machine, as the other options name it
     #[arg(long, value_name = "HOST", required = false)]
     here: String,
-    /// The machine that runs the apps and writes the history
-    #[arg(long, value_name = "HOST", required = false)]
-    apps_on: String,
+    /// The machines that share the apps. The first gathers the history and the summary
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    apps_on: Vec<String>,
     /// The machines that share the links and channels
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     emulator_on: Vec<String>,
@@ -57,7 +57,7 @@ struct SpreadArgs {
     /// The scenario's time zero, in Unix seconds. A machine that starts after it keeps its disks
     #[arg(long, value_name = "SECONDS", required = false)]
     zero_at: u64,
-    /// The first of the TCP ports that the run takes
+    /// The first of the TCP ports that the run takes on each machine
     #[arg(long, value_name = "PORT", default_value_t = 20_000)]
     first_port: u16,
 }
@@ -99,7 +99,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let outcome = play(Run::new(options), &scenario, &outline, watcher, map.as_ref());
     bar.finish_and_clear();
-    let Outcome { summary, was_stopped, lateness } = outcome?;
+    let Outcome { summary, was_stopped, lateness, silent_machines } = outcome?;
+    for name in silent_machines {
+        warn(format_args!("{name} has sent no record, so the summary lacks its nodes and channels"));
+    }
 
     let verb = if was_stopped { "Stopped after" } else { "Played" };
     say!(

@@ -8,6 +8,17 @@ use crate::hamlet::Hamlet;
 
 #[test]
 fn three_parts_play_one_scenario() -> anyhow::Result<()> {
+    play_in_parts([&[0], &[0], &[1, 2]], 20_000)
+}
+
+/// Cai and Ben are strangers, so Ben's machine must learn from Cai's whose alias the emergency has.
+#[test]
+fn each_app_may_have_a_machine_of_its_own() -> anyhow::Result<()> {
+    play_in_parts([&[0, 1, 2], &[1, 2], &[1, 2]], 20_100)
+}
+
+/// `roles` has the machines of the apps, the emulator and the nodes.
+fn play_in_parts(roles: [&[usize]; 3], first_port: u16) -> anyhow::Result<()> {
     let hamlet = Hamlet::new(
         r#"{"t": 0, "do": "send", "id": 1, "from": "ana", "to": "ben", "class": "normal", "text": "By fiber"}
 {"t": 0.5, "do": "kill", "nodes": ["farm"]}
@@ -20,17 +31,17 @@ fn three_parts_play_one_scenario() -> anyhow::Result<()> {
     let [hub, first, second] = [1, 2, 3].map(|machine| format!("127.{}.{middle}.{low}", 64 * machine + high));
     let zero = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(6);
     let play = |here: &String| {
-        let (apps_on, emulator_on, nodes_on) =
-            (hub.clone(), vec![hub.clone()], vec![first.clone(), second.clone()]);
-        hamlet.play(
-            here,
-            Some(Spread { here: here.clone(), apps_on, emulator_on, nodes_on, first_port: 20_000, zero }),
-        )
+        let [apps_on, emulator_on, nodes_on] =
+            roles.map(|role| role.iter().map(|&machine| [&hub, &first, &second][machine].clone()).collect());
+        hamlet
+            .play(here, Some(Spread { here: here.clone(), apps_on, emulator_on, nodes_on, first_port, zero }))
     };
     let outcomes = std::thread::scope(|scope| {
-        [&hub, &first, &second].map(|here| scope.spawn(|| play(here))).map(|part| part.join().unwrap())
+        [&hub, &first, &second]
+            .map(|here| scope.spawn(|| play(here)))
+            .map(|part| part.join().expect("no part panics"))
     });
     let nodes = outcomes.into_iter().map(|outcome| Ok(outcome?.summary.nodes.len()));
-    assert_eq!(nodes.collect::<anyhow::Result<Vec<_>>>()?, [0, 2, 1]);
+    assert_eq!(nodes.collect::<anyhow::Result<Vec<_>>>()?, [3, 2, 1]);
     hamlet.check(&hub)
 }

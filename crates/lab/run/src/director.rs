@@ -33,6 +33,8 @@ pub(crate) struct Director {
     pub orders: Receiver<Order>,
     pub watcher: Watcher,
     pub tally: Tally,
+    pub is_over: bool,
+    /// It was a user who ended it.
     pub is_stopped: bool,
 }
 
@@ -69,7 +71,7 @@ impl Director {
         if gives_up < started {
             return Ok(gives_up);
         }
-        while !self.is_stopped {
+        while !self.is_over {
             let (starting, unattached) =
                 (self.fleet.starting(), self.apps.as_ref().map_or(0, Apps::unattached));
             if starting == 0 && unattached == 0 {
@@ -82,7 +84,7 @@ impl Director {
             self.settle_until(self.clock.now() + TICK)?;
         }
         let zero = agreed.unwrap_or_else(|| (started + settling).max(self.clock.now() + LEAST_SETTLING));
-        while self.clock.now() < zero && !self.is_stopped {
+        while self.clock.now() < zero && !self.is_over {
             self.settle_until(zero)?;
         }
         Ok(zero)
@@ -91,7 +93,7 @@ impl Director {
     /// Returns when the run is over, or has been stopped.
     pub fn play(&mut self, zero: Instant, outline: &Outline) -> anyhow::Result<()> {
         let mut next_tick = zero;
-        while !self.is_stopped {
+        while !self.is_over {
             let now = self.clock.now();
             let is_due =
                 |line: &Result<(Duration, Cue), _>| line.as_ref().map_or(true, |(at, _)| zero + *at <= now);
@@ -154,7 +156,8 @@ impl Director {
         match self.orders.recv_timeout(self.clock.until(until)) {
             Ok(Order::Act(action)) => return Ok(Some(action)),
             Ok(Order::Fail(error)) => return Err(error),
-            Ok(Order::Stop) => self.is_stopped = true,
+            Ok(Order::Stop) => (self.is_over, self.is_stopped) = (true, true),
+            Ok(Order::End) => self.is_over = true,
             Err(_) => {}
         }
         Ok(None)

@@ -1,8 +1,9 @@
 //! Which machine plays what, and on which ports.
 //!
 //! On one machine, everything takes a free loopback port. On several, each works out the same
-//! addresses from the same [`Spread`], so they need to tell each other nothing.
+//! addresses from the same [`Spread`].
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use anyhow::{Context, ensure};
 use harbor_bundle::Instant;
 use harbor_daemon::config::Listen;
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
+use itertools::Itertools;
 use tokio::sync::watch;
 
 const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -22,8 +24,9 @@ pub(crate) type Location = watch::Receiver<Option<Listen>>;
 pub struct Spread {
     /// This machine. Each machine is a host name or an address by which the others reach it.
     pub here: String,
-    pub apps_on: String,
-    /// These share the links and the channels.
+    /// These share the apps, by their homes. The first is the hub, which gathers the record.
+    pub apps_on: Vec<String>,
+    /// These share the links and the channels. One that also has nodes takes theirs.
     pub emulator_on: Vec<String>,
     /// These share the nodes, in blocks in the order of the region file.
     pub nodes_on: Vec<String>,
@@ -39,8 +42,19 @@ pub(crate) struct Spot<T> {
     pub at: T,
 }
 
+#[derive(Clone)]
+pub(crate) struct Machine {
+    pub name: String,
+    pub is_here: bool,
+    pub has_apps: bool,
+    /// Where it takes the others' letters, if it has apps.
+    pub address: SocketAddr,
+}
+
 pub(crate) struct Layout {
     pub has_apps: bool,
+    /// Those with apps come first. It is empty for a run on one machine.
+    pub machines: Vec<Machine>,
     /// `None` if time zero is whenever all is ready.
     pub zero: Option<Instant>,
     pub nodes: Vec<Spot<Listen>>,
@@ -56,6 +70,7 @@ impl Layout {
         let modems = region.channels.iter().map(|channel| vec![any; channel.members.len()]);
         Self {
             has_apps: true,
+            machines: Vec::new(),
             zero: None,
             nodes: vec![
                 Spot { is_here: true, at: Listen { links: any, apps: any, status: any } };
@@ -67,29 +82,62 @@ impl Layout {
     }
 
     pub fn spread(region: &Region, spread: &Spread) -> anyhow::Result<Self> {
-        let mut named = spread.nodes_on.iter().chain(&spread.emulator_on).chain([&spread.apps_on]);
-        ensure!(named.any(|name| *name == spread.here), "{:?} has no part in this run", spread.here);
-        let modems: usize = region.channels.iter().map(|channel| channel.members.len()).sum();
-        let needed = 2 * region.nodes.len() + region.links.len() + modems;
-        let fits = spread.first_port > 0 && usize::from(spread.first_port) + needed <= usize::from(u16::MAX);
-        ensure!(fits, "this region needs {needed} ports, which don't fit from port {}", spread.first_port);
+        let Spread { here, apps_on, emulator_on, nodes_on, first_port, .. } = spread;
+        let roles = [apps_on, emulator_on, nodes_on];
+        ensure!(
+            roles.iter().all(|it| !it.is_empty()),
+            "the apps, the nodes and the emulator each need a machine"
+        );
+        let names = Vec::from_iter(roles.into_iter().flatten().unique());
+        ensure!(names.contains(&here), "{here:?} has no part in this run");
+        let ips: BTreeMap<_, _> =
+            names.iter().map(|&name| resolve(name).map(|ip| (name, ip))).try_collect()?;
 
-        let mut port = spread.first_port - 1;
-        let mut next_port = |ip| {
-            port += 1;
-            SocketAddr::new(ip, port)
+        let mut ports = BTreeMap::<IpAddr, usize>::new();
+        let mut next_port = |name: &String| {
+            let taken = ports.entry(ips[name]).or_default();
+            *taken += 1;
+            SocketAddr::new(ips[name], (usize::from(*first_port) + *taken - 1) as u16)
         };
-        let nodes = share(&spread.nodes_on, &spread.here, region.nodes.len(), |_, ip| Listen {
-            links: next_port(ip),
-            apps: next_port(ip),
-            status: ANY_LOOPBACK_PORT,
-        })?;
-        let links = share(&spread.emulator_on, &spread.here, region.links.len(), |_, ip| next_port(ip))?;
-        let modems = share(&spread.emulator_on, &spread.here, region.channels.len(), |index, ip| {
-            region.channels[index].members.iter().map(|_| next_port(ip)).collect()
-        })?;
-        let (has_apps, zero) = (spread.apps_on == spread.here, Some(Instant::ZERO + spread.zero));
-        Ok(Self { has_apps, zero, nodes, links, modems })
+        let machines = Vec::from_iter(names.iter().map(|&name| Machine {
+            name: name.clone(),
+            is_here: name == here,
+            has_apps: apps_on.contains(name),
+            address: next_port(name),
+        }));
+        let host = |node: NodeId| &nodes_on[node.index() * nodes_on.len() / region.nodes.len()];
+        let nodes = Vec::from_iter(region.node_ids().map(host).map(|name| Spot {
+            is_here: name == here,
+            at: Listen { links: next_port(name), apps: next_port(name), status: ANY_LOOPBACK_PORT },
+        }));
+        let player = |users: &[NodeId], index: usize, count: usize| {
+            let hosts = users.iter().copied().map(host).filter(|name| emulator_on.contains(name)).counts();
+            let nearest = hosts.into_iter().max_by_key(|&(name, users)| (users, name));
+            nearest.map_or(&emulator_on[index * emulator_on.len() / count], |(name, _)| name)
+        };
+        let links = Vec::from_iter(region.links.iter().enumerate().map(|(index, link)| {
+            let name = player(&[link.a, link.b], index, region.links.len());
+            Spot { is_here: name == here, at: next_port(name) }
+        }));
+        let modems = Vec::from_iter(region.channels.iter().enumerate().map(|(index, channel)| {
+            let name = player(&channel.members, index, region.channels.len());
+            Spot { is_here: name == here, at: channel.members.iter().map(|_| next_port(name)).collect() }
+        }));
+        let needed = ports.into_values().max().unwrap_or(0);
+        let fits = *first_port > 0 && usize::from(*first_port) + needed <= usize::from(u16::MAX);
+        ensure!(fits, "a machine needs {needed} ports, which don't fit from port {first_port}");
+        let (has_apps, zero) = (apps_on.contains(here), Some(Instant::ZERO + spread.zero));
+        Ok(Self { has_apps, machines, zero, nodes, links, modems })
+    }
+
+    pub fn machines_with_apps(&self) -> usize {
+        self.machines.iter().filter(|machine| machine.has_apps).count().max(1)
+    }
+
+    /// Whether this machine has the apps of those who live there. The first node's are the hub's.
+    pub fn has_apps_of(&self, home: NodeId) -> bool {
+        let machine = self.machines.get(home.index() * self.machines_with_apps() / self.nodes.len());
+        machine.is_none_or(|machine| machine.is_here)
     }
 
     pub fn nodes_here(&self) -> impl Iterator<Item = NodeId> {
@@ -108,22 +156,6 @@ impl Layout {
     pub fn locations(&self) -> Vec<watch::Sender<Option<Listen>>> {
         self.nodes.iter().map(|spot| watch::Sender::new((!spot.is_here).then_some(spot.at))).collect()
     }
-}
-
-/// Deals `count` things to the machines in equal blocks.
-fn share<T>(
-    machines: &[String],
-    here: &str,
-    count: usize,
-    mut place: impl FnMut(usize, IpAddr) -> T,
-) -> anyhow::Result<Vec<Spot<T>>> {
-    ensure!(!machines.is_empty(), "the nodes and the emulator each need a machine");
-    let addresses = machines.iter().map(|name| resolve(name)).collect::<anyhow::Result<Vec<_>>>()?;
-    let spot = |index| {
-        let machine = index * machines.len() / count;
-        Spot { is_here: machines[machine] == here, at: place(index, addresses[machine]) }
-    };
-    Ok((0..count).map(spot).collect())
 }
 
 /// The lowest address, so that every machine picks the same one.

@@ -8,6 +8,7 @@
 //! | `apps` | The residents' clients on WebSockets, and the history |
 //! | `director` | Time zero, and the timeline |
 //! | `layout` | Which machine plays what, and on which ports |
+//! | `machines` | What they tell each other, and the gathering of their records |
 //! | `watch` | Following and steering a run from outside |
 
 mod apps;
@@ -16,6 +17,7 @@ mod director;
 mod emulator;
 mod fleet;
 mod layout;
+mod machines;
 mod run;
 mod usage;
 mod watch;

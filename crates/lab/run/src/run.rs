@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use harbor_bundle::Instant;
-use harbor_region::Region;
-use harbor_scenario::{Action, AirLog, DiskState, HistoryWriter, Outline, SUMMARY_FILE, Scenario, Summary};
+use harbor_region::{NodeId, Region};
+use harbor_scenario::{
+    Action, AirLog, DiskState, HistoryWriter, Outline, ResidentId, SUMMARY_FILE, Scenario, Step, Summary,
+};
 use harbor_town::{Script, Town};
 use hdrhistogram::Histogram;
 
@@ -20,10 +22,13 @@ use crate::director::Director;
 use crate::emulator::Emulator;
 use crate::fleet::Fleet;
 use crate::layout::{Layout, Spread};
+use crate::machines::Machines;
 use crate::watch::{Controls, News, Order, Stage, Watcher};
 
 /// Each thread of apps has a connection to each node, and eight keep up with the largest storms.
 const MOST_SHARDS: usize = 8;
+/// How old the apps of several machines are at time zero.
+const APPS_AGE: Duration = Duration::from_secs(600);
 /// For the runtimes, the history, and the pipes of a process that is being started.
 const SPARE_FILES: usize = 256;
 
@@ -46,6 +51,8 @@ pub struct Outcome {
     /// [`Controls::stop`] ended it early.
     pub was_stopped: bool,
     pub lateness: Lateness,
+    /// Those whose nodes and channels the hub's summary lacks.
+    pub silent_machines: Vec<String>,
 }
 
 /// From the exact end of a radio frame until the emulator had passed it to the last modem.
@@ -79,7 +86,7 @@ impl Run {
         let Self { options, controls, orders, apps_host } = self;
         let division = Arc::new(harbor_town::lab_plans(scenario, options.seed, options.seed));
         let (region, clock) = (&scenario.region.in_lab(), Clock::new());
-        refuse_disk_faults(scenario)?;
+        let publishers = survey(scenario)?;
         let fingerprint = scenario.fingerprint()?;
         let air = Arc::new(Air { log: Mutex::new(AirLog::new(region)), zero: OnceLock::new() });
         let watcher = air.clone().watching(watcher);
@@ -99,31 +106,43 @@ impl Run {
             "time zero has passed, and the apps can't rejoin a run"
         );
         let shards = plan_descriptors(&layout)?;
+        let mut is_here = Vec::from_iter(scenario.residents.iter().map(|who| layout.has_apps_of(who.home)));
+        // Each plan follows from the one before, so one machine signs them all.
+        publishers.iter().for_each(|who| is_here[who.index()] = layout.has_apps_of(NodeId(0)));
+        let is_here = Arc::<[bool]>::from(is_here);
 
         let (mut history, mut towns) = (None, None);
         if layout.has_apps {
             watcher(News::Stage(Stage::MakingApps));
             history = Some(HistoryWriter::create(&options.out, &scenario.residents)?);
-            towns = Some(Town::found(
-                scenario,
-                &division,
-                options.seed,
-                shards,
-                |who| Some(who.index() % shards),
-                clock.now(),
-            )?);
+            // Each machine makes all apps, as contacts share their past, and must make them alike.
+            let agreed = layout.zero.filter(|_| layout.machines_with_apps() > 1);
+            let made_at =
+                agreed.map_or(clock.now(), |zero| Instant::ZERO + (zero - (Instant::ZERO + APPS_AGE)));
+            let shard_of = |who: ResidentId| is_here[who.index()].then_some(who.index() % shards);
+            towns = Some(Town::found(scenario, &division, options.seed, shards, shard_of, made_at)?);
+            if clock.now() < made_at {
+                ensure!(
+                    orders.recv_timeout(clock.until(made_at)).is_err(),
+                    "it was stopped before time zero"
+                );
+            }
         }
         watcher(News::Stage(Stage::Starting));
-        let script = Script::new(scenario.timeline()?).peekable();
+        let script = own_script(scenario, Arc::clone(&is_here))?.peekable();
         let located = layout.locations();
         let locations: Vec<_> = located.iter().map(|location| location.subscribe()).collect();
         let emulator = Emulator::start(clock, region, options.seed, &mut layout, &locations, &watcher)?;
         let fleet =
             Fleet::create(&division, &options, &layout, !missed.is_zero(), &located, &watcher, &controls)?;
-        let apps = towns.map(|towns| Apps::start(clock, towns, &locations, &controls)).transpose()?;
-        let (tally, is_stopped) = (Default::default(), false);
+        let directory = towns.as_ref().map(|towns| Arc::clone(towns[0].directory()));
+        let apps =
+            towns.map(|towns| Apps::start(clock, towns, is_here, &locations, &controls)).transpose()?;
+        let shared = directory.zip(apps.as_ref().map(|apps| Arc::clone(&apps.notebook)));
+        let machines = Machines::meet(&layout.machines, shared, &options.out, &controls)?;
+        let (tally, is_over, is_stopped) = Default::default();
         let mut director =
-            Director { clock, emulator, fleet, apps, script, orders, watcher, tally, is_stopped };
+            Director { clock, emulator, fleet, apps, script, orders, watcher, tally, is_over, is_stopped };
 
         let play = || {
             director.start_nodes(missed)?;
@@ -141,9 +160,13 @@ impl Run {
             anyhow::Ok(clock.now() - zero)
         };
         let ended = play();
+        machines.iter().for_each(Machines::end);
         let outcome = take_down(director, region, &air, *ended.as_ref().unwrap_or(&Duration::ZERO));
         let mut outcome = ended.and(outcome)?;
         outcome.summary.scenario = Some(fingerprint);
+        if let Some(machines) = machines {
+            outcome.silent_machines = machines.gather(&options.out, &mut outcome.summary)?;
+        }
         outcome.summary.save(&options.out).context("cannot write the summary")?;
         Ok(outcome)
     }
@@ -171,14 +194,26 @@ impl Air {
     }
 }
 
-/// A user can't make a real disk fail, and a run that skipped the fault would mislead.
-fn refuse_disk_faults(scenario: &Scenario) -> anyhow::Result<()> {
+/// Returns who publishes plans.
+fn survey(scenario: &Scenario) -> anyhow::Result<Vec<ResidentId>> {
+    let mut publishers = Vec::new();
     for step in scenario.timeline()? {
-        if matches!(step?.action, Action::Disk { state, .. } if state != DiskState::Healthy) {
-            bail!("the timeline makes a disk full, slow or failing, which only `harbor sim` can play");
+        match step?.action {
+            // A user can't make a real disk fail, and a run that skipped the fault would mislead.
+            Action::Disk { state, .. } if state != DiskState::Healthy => {
+                bail!("the timeline makes a disk full, slow or failing, which only `harbor sim` can play")
+            }
+            Action::Publish { from, .. } => publishers.push(from),
+            _ => {}
         }
     }
-    Ok(())
+    Ok(publishers)
+}
+
+/// It lacks the messages of other machines' apps, which are dear to pack.
+fn own_script(scenario: &Scenario, is_here: Arc<[bool]>) -> anyhow::Result<Script> {
+    let is_foreign = move |step: &Step| matches!(&step.action, Action::Send(it) if !is_here[it.from.index()]);
+    Ok(Script::new(scenario.timeline()?.filter(move |step| !step.as_ref().is_ok_and(&is_foreign))))
 }
 
 /// The lock lasts as long as the returned file.
@@ -200,7 +235,8 @@ fn plan_descriptors(layout: &Layout) -> anyhow::Result<usize> {
         + 7 * links
         + channels.map(|spot| 2 * spot.at.len() + 2).sum::<usize>();
     let each_shard = if layout.has_apps { layout.nodes.len() } else { 0 };
-    let wanted_shards = (crate::cores() / 4).clamp(1, MOST_SHARDS);
+    let quarters = if layout.nodes_here().next().is_some() { 1 } else { 3 };
+    let wanted_shards = (crate::cores() * quarters / 4).clamp(1, MOST_SHARDS);
     let limit = rlimit::increase_nofile_limit((fixed + wanted_shards * each_shard) as u64)?;
     let fits = |shards: &usize| (fixed + shards * each_shard) as u64 <= limit;
     (1..=wanted_shards).rfind(fits).with_context(|| {
@@ -233,5 +269,10 @@ fn take_down(director: Director, region: &Region, air: &Air, ended: Duration) ->
     let at = |quantile| Duration::from_micros(lateness_us.value_at_quantile(quantile));
     let lateness = Lateness { median: at(0.5), p99: at(0.99), most: at(1.0) };
     let air = air.log.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    Ok(Outcome { summary: tally.finish(ended, region, air), was_stopped: is_stopped, lateness })
+    Ok(Outcome {
+        summary: tally.finish(ended, region, air),
+        was_stopped: is_stopped,
+        lateness,
+        silent_machines: Vec::new(),
+    })
 }

@@ -49,6 +49,8 @@ pub struct Progress {
 pub(crate) enum Order {
     Act(Action),
     Stop,
+    /// The hub says that the run is over.
+    End,
     /// A part of the run has broken, so its figures would mean nothing.
     Fail(anyhow::Error),
 }
@@ -66,6 +68,10 @@ impl Controls {
     /// Ends the run early. It still writes its history and summary.
     pub fn stop(&self) {
         let _ = self.0.send(Order::Stop);
+    }
+
+    pub(crate) fn end(&self) {
+        let _ = self.0.send(Order::End);
     }
 
     pub(crate) fn fail(&self, error: anyhow::Error) {

@@ -35,6 +35,41 @@ pub struct ModemCourse {
     pub duty: Vec<u8>,
 }
 
+impl AirCourse {
+    /// The course of channels that several machines have played, in the longest of their steps.
+    pub fn join(mut parts: Vec<Self>) -> Self {
+        parts.retain(|part| !part.channels.is_empty());
+        let step_s = parts.iter().map(|part| part.step_s).fold(FIRST_STEP_S, f64::max);
+        let spans_s =
+            parts.iter().flat_map(|part| part.channels.values().map(|it| it.len() as f64 * part.step_s));
+        let count = (spans_s.fold(0.0, f64::max) / step_s).ceil() as usize;
+        let mut whole = Self { step_s, ..Self::default() };
+        for part in parts {
+            let coarse = |shares: &[u8]| {
+                let mean =
+                    |run: &[u8]| (run.iter().map(|&it| usize::from(it)).sum::<usize>() / run.len()) as u8;
+                let means = shares.chunks((step_s / part.step_s).max(1.0) as usize).map(mean);
+                means.chain(std::iter::repeat(0)).take(count).collect()
+            };
+            whole.channels.extend(part.channels.iter().map(|(name, busy)| (name.clone(), coarse(busy))));
+            whole
+                .modems
+                .extend(part.modems.iter().map(|it| ModemCourse { duty: coarse(&it.duty), ..it.clone() }));
+        }
+        whole.with_most_spent_modems()
+    }
+
+    fn with_most_spent_modems(mut self) -> Self {
+        let spent = |modem: &ModemCourse| {
+            (modem.duty.iter().max().copied(), modem.duty.iter().map(|&share| u32::from(share)).sum::<u32>())
+        };
+        self.modems.retain(|modem| spent(modem).1 > 0);
+        self.modems.sort_by_cached_key(|modem| std::cmp::Reverse(spent(modem)));
+        self.modems.truncate(MOST_MODEMS);
+        self
+    }
+}
+
 /// Takes a run's frames, in bounded memory.
 #[derive(Clone, Debug)]
 pub struct AirLog {
@@ -75,13 +110,7 @@ impl AirLog {
                 duty: duty(channel, steps, step_s),
             }));
         }
-        let spent = |modem: &ModemCourse| {
-            (modem.duty.iter().max().copied(), modem.duty.iter().map(|&share| u32::from(share)).sum::<u32>())
-        };
-        course.modems.retain(|modem| spent(modem).1 > 0);
-        course.modems.sort_by_cached_key(|modem| std::cmp::Reverse(spent(modem)));
-        course.modems.truncate(MOST_MODEMS);
-        course
+        course.with_most_spent_modems()
     }
 
     fn reach(&mut self, at_s: f64, most_steps: usize) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_region::FileError;
 use harbor_region::input::{Data, Value};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::ResidentId;
@@ -31,7 +31,7 @@ pub struct Notice {
 }
 
 /// The timeline's name for a message. Only the history uses it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum MessageId {
     Number(u64),

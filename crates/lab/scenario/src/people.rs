@@ -5,14 +5,15 @@ use std::path::Path;
 use harbor_region::input::{self, Csv, Names, Value, quoted, same_word};
 use harbor_region::{FileError, NodeId, NodeKind, Region};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
-/// Twenty times the population that the network is designed for.
+/// Four times the population that the network is designed for.
 const MOST_RESIDENTS: usize = 2_000_000;
 /// Room for several contacts for each of that many residents.
 const LARGEST_FILE_MIB: u64 = 256;
 
 /// A resident's place in [`crate::Scenario::residents`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ResidentId(pub u32);
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,6 +1,5 @@
 //! The timeline's alerts and plans.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
@@ -10,13 +9,13 @@ use harbor_client::{Client, Error};
 use harbor_region::{Division, NodeId, Part, Plan};
 use harbor_scenario::{Digest, MessageId, Notice, ResidentId, What};
 
+use crate::Announcement;
+
 /// As the scenario's format says.
 const ALERT_LIFETIME_S: u32 = 24 * 3600;
 
 /// What all shards share.
 pub(crate) struct Bulletins {
-    /// By thread, as an app whose clock proves slow signs its alert again.
-    ids: RwLock<BTreeMap<Thread, MessageId>>,
     /// By county.
     latest_plans: Vec<RwLock<Arc<Plan>>>,
 }
@@ -24,27 +23,7 @@ pub(crate) struct Bulletins {
 impl Bulletins {
     pub fn new(division: &Division) -> Self {
         let latest_plans = division.parts.iter().map(|part| Arc::clone(&part.plan).into()).collect();
-        Self { ids: RwLock::default(), latest_plans }
-    }
-
-    pub fn issue(
-        &self,
-        now: Instant,
-        client: &mut Client,
-        Notice { id, text, .. }: Notice,
-    ) -> Result<(), Error> {
-        let wordings = vec![Wording { language: String::new(), text }];
-        let warning =
-            Warning { lifetime_s: ALERT_LIFETIME_S, is_test: false, area: Area::default(), wordings };
-        let signed = client.issue_alert(now, None, Some(warning))?;
-        self.ids.write().unwrap_or_else(PoisonError::into_inner).insert(signed.thread, id);
-        Ok(())
-    }
-
-    pub fn line(&self, resident: ResidentId, signed: &Signed) -> Option<What> {
-        let id = self.ids.read().unwrap_or_else(PoisonError::into_inner).get(&signed.thread)?.clone();
-        let digest = Digest::of(signed.alert().warning?.wordings.first()?.text.as_bytes());
-        Some(What::Alerted { id, resident, digest })
+        Self { latest_plans }
     }
 
     /// Signs a county's next plan, as its operator would. Of the nodes, it revokes those that it has.
@@ -60,4 +39,20 @@ impl Bulletins {
         *latest = Arc::new(plan);
         operator.sign(&latest).into()
     }
+}
+
+pub(crate) fn issue(
+    now: Instant,
+    client: &mut Client,
+    Notice { id, text, .. }: Notice,
+) -> Result<Announcement, Error> {
+    let wordings = vec![Wording { language: String::new(), text }];
+    let warning = Warning { lifetime_s: ALERT_LIFETIME_S, is_test: false, area: Area::default(), wordings };
+    let Thread { key, begun_s } = client.issue_alert(now, None, Some(warning))?.thread;
+    Ok(Announcement::Alert((key, begun_s), id))
+}
+
+pub(crate) fn line(id: MessageId, resident: ResidentId, signed: &Signed) -> Option<What> {
+    let digest = Digest::of(signed.alert().warning?.wordings.first()?.text.as_bytes());
+    Some(What::Alerted { id, resident, digest })
 }

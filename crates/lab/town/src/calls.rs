@@ -1,28 +1,11 @@
-//! The emergency button as a resident's app works it, and the names by which the history knows calls.
+//! The emergency button as a resident's app works it.
 
-use std::sync::{PoisonError, RwLock};
-
-use harbor_client::{Body, CallDraft, CallId, MessageId as Label, Spot};
+use harbor_client::{Body, CallDraft, MessageId as Label, Spot};
 use harbor_region::Node;
-use harbor_scenario::{MessageId, ResidentId};
-use rustc_hash::FxHashMap;
+use harbor_scenario::ResidentId;
 
 /// Residents stand within this of their node, east and north.
 const SPREAD_M: u32 = 1500;
-
-/// As their callers' apps announce them.
-#[derive(Default)]
-pub(crate) struct CallIds(RwLock<FxHashMap<CallId, MessageId>>);
-
-impl CallIds {
-    pub(crate) fn add(&self, call: CallId, id: MessageId) {
-        self.0.write().unwrap_or_else(PoisonError::into_inner).insert(call, id);
-    }
-
-    pub(crate) fn get(&self, call: CallId) -> Option<MessageId> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).get(&call).cloned()
-    }
-}
 
 /// The resident consents to all, and their device has a position.
 pub(crate) fn draft(id: Label, words: Body, (who, name): (ResidentId, &str), near: &Node) -> CallDraft {

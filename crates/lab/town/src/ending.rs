@@ -51,6 +51,12 @@ impl Ending {
         }
     }
 
+    /// In place of the notes of another machine's apps, which have settled so many more sends.
+    pub fn observe_elsewhere(&mut self, at: Instant, settled: i64) {
+        self.unsettled = self.unsettled.saturating_sub_signed(settled);
+        self.latest = self.latest.max(at);
+    }
+
     /// Sends that are not yet refused, delivered or expired, counting those still to come.
     pub fn unsettled(&self) -> u64 {
         self.unsettled

@@ -6,7 +6,7 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_client::{Body, CheckIn, Part};
 use harbor_region::NodeId;
-use harbor_scenario::{Action, FileError, GroupStep, Message, MessageId, Notice, ResidentId, Step, Timeline};
+use harbor_scenario::{Action, FileError, GroupStep, Message, MessageId, Notice, ResidentId, Step};
 use rayon::prelude::*;
 
 use crate::WORKERS;
@@ -107,7 +107,7 @@ pub struct Script {
 }
 
 impl Script {
-    pub fn new(timeline: Timeline) -> Self {
+    pub fn new(timeline: impl Iterator<Item = Result<Step, FileError>> + Send + 'static) -> Self {
         let batches = read_ahead(timeline);
         let (sender, packed) = sync_channel(BATCHES_AHEAD);
         std::thread::spawn(move || {
@@ -129,7 +129,9 @@ impl Iterator for Script {
 }
 
 /// The thread ends with the timeline, or once nobody listens.
-fn read_ahead(mut timeline: Timeline) -> Receiver<Vec<Result<Step, FileError>>> {
+fn read_ahead(
+    mut timeline: impl Iterator<Item = Result<Step, FileError>> + Send + 'static,
+) -> Receiver<Vec<Result<Step, FileError>>> {
     let (sender, batches) = sync_channel(1);
     std::thread::spawn(move || {
         loop {

@@ -1,10 +1,10 @@
 //! One shard of the residents' apps: where each is attached, its timer, and what it saw.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 
 use harbor_bundle::app::{BulletinRequest, Packet, Refusal, ToApp, ToNode};
-use harbor_bundle::{BundleId, Instant, ResidentKey};
+use harbor_bundle::{BundleId, Instant};
 use harbor_client::{
     CallEvent, CallState, Card, Client, Draft, Error, Event, GroupEvent, InGroup, MemoryStorage,
     MessageId as Label, Stats,
@@ -16,32 +16,12 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::app::{App, Apps, Backup};
-use crate::bulletins::Bulletins;
-use crate::calls::{self, CallIds};
+use crate::bulletins::{self, Bulletins};
 use crate::devices::Clocks;
+use crate::directory::{Announcement, Directory};
 use crate::note::{Sight, digest_of};
 use crate::script::Task;
-use crate::{Devices, Note, UserAction, founding, groups};
-
-/// Everyone's contact card.
-struct Directory {
-    /// With their homes on the whole map.
-    cards: Vec<Card>,
-    /// Only where there are desks, whom a call tells its caller's name.
-    names: Vec<String>,
-    calls: CallIds,
-    by_key: FxHashMap<ResidentKey, ResidentId>,
-    /// As their owners' apps announce them. A recipient's app learns whose one is only later.
-    stand_ins: RwLock<FxHashMap<ResidentKey, ResidentId>>,
-    bulletins: Bulletins,
-}
-
-impl Directory {
-    fn owner(&self, key: &ResidentKey) -> Option<ResidentId> {
-        let behind = || self.stand_ins.read().unwrap_or_else(PoisonError::into_inner).get(key).copied();
-        self.by_key.get(key).copied().or_else(behind)
-    }
-}
+use crate::{Devices, Note, UserAction, calls, founding, groups};
 
 #[derive(Clone, Default)]
 struct Link {
@@ -90,19 +70,10 @@ impl Town {
             .zip(&scenario.residents)
             .map(|(client, who)| Card { home: who.home, ..client.card() })
             .collect();
-        let by_key = cards.iter().map(|card| card.key).zip((0..).map(ResidentId)).collect();
-        let bulletins = Bulletins::new(division);
         let named = scenario.residents.iter().filter(|_| !scenario.desks.is_empty());
         let names = named.map(|who| who.name.clone()).collect();
         let newcomers = FxHashSet::from_iter(&scenario.newcomers);
-        let directory = Arc::new(Directory {
-            cards,
-            names,
-            calls: CallIds::default(),
-            bulletins,
-            by_key,
-            stand_ins: RwLock::default(),
-        });
+        let directory = Arc::new(Directory::new(cards, names, Bulletins::new(division)));
         let empty = |_| Self {
             directory: Arc::clone(&directory),
             division: Arc::clone(division),
@@ -163,6 +134,10 @@ impl Town {
         let app = &self.apps[*self.slots.get(&packet.slot)?];
         let label = app.client.message_in(bundle)?;
         (!app.recalled.contains(&label)).then(|| (app.id(label), bundle))
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
     }
 
     /// The plans as they were when the run began.
@@ -235,7 +210,8 @@ impl Town {
                 self.open_slot(app);
             }
             Task::Alert(notice) => {
-                Arc::clone(&self.directory).bulletins.issue(own, self.touch(app), notice)?
+                let issued = bulletins::issue(own, self.touch(app), notice)?;
+                self.directory.announce(issued);
             }
             Task::Publish(revoke) => {
                 let signed = self.directory.bulletins.sign_plan(&self.division, self.county_of(app), &revoke);
@@ -536,7 +512,7 @@ impl Town {
                 app.last_post = Some(id);
                 return None;
             }
-            Event::Alert(signed) => self.directory.bulletins.line(to, &signed)?,
+            Event::Alert(signed) => bulletins::line(self.directory.alert_id(signed.thread)?, to, &signed)?,
             Event::Withheld { id } => What::Withheld { id: app.id(id) },
             Event::Vacant { from, mut positions } => {
                 return positions
@@ -556,21 +532,17 @@ impl Town {
             Event::Call(CallEvent::Progress { id, .. }) if app.recalled.contains(&id) => return None,
             Event::Call(CallEvent::Sealed { id, .. }) if app.recalled.contains(&id) => return None,
             Event::Call(CallEvent::Sealed { id, call }) => {
-                self.directory.calls.add(call, app.id(id));
+                self.directory.announce(Announcement::Call(call, app.id(id)));
                 return None;
             }
             Event::Call(CallEvent::Shown(shown)) => {
-                return self
-                    .directory
-                    .calls
-                    .get(shown.call)
-                    .map(|id| add(Sight::Called(id, to, shown.words)));
+                return self.directory.call_id(shown.call).map(|id| add(Sight::Called(id, to, shown.words)));
             }
             Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
                 What::Answered { id: app.id(id) }
             }
             Event::Aliased { stand_in, .. } => {
-                self.directory.stand_ins.write().unwrap_or_else(PoisonError::into_inner).insert(stand_in, to);
+                self.directory.announce(Announcement::StandIn(stand_in, to));
                 return None;
             }
             _ => return None,

@@ -16,7 +16,7 @@ use harbor_scenario::{HistoryWriter, Outline};
 use harbor_town::{Town, UserAction};
 use tokio::sync::mpsc;
 
-use self::record::Notebook;
+pub(crate) use self::record::Notebook;
 use self::shard::Shard;
 use crate::clock::Clock;
 use crate::layout::Location;
@@ -26,7 +26,9 @@ pub(crate) struct Apps {
     /// These two are by shard.
     user_actions: Vec<mpsc::UnboundedSender<UserAction>>,
     unattached: Vec<Arc<AtomicUsize>>,
-    notebook: Arc<Notebook>,
+    /// By resident: whether this machine has their app.
+    is_here: Arc<[bool]>,
+    pub notebook: Arc<Notebook>,
     controls: Controls,
     shards: Vec<JoinHandle<Option<Town>>>,
     scribe: Option<JoinHandle<Option<()>>>,
@@ -36,13 +38,14 @@ impl Apps {
     pub fn start(
         clock: Clock,
         towns: Vec<Town>,
-
+        is_here: Arc<[bool]>,
         locations: &[Location],
         controls: &Controls,
     ) -> anyhow::Result<Self> {
         let mut apps = Self {
             user_actions: Vec::new(),
             unattached: Vec::new(),
+            is_here,
             notebook: Arc::new(Notebook::new(clock)),
             controls: controls.clone(),
             shards: Vec::new(),
@@ -51,7 +54,6 @@ impl Apps {
         for town in towns {
             let shard = Shard {
                 clock,
-
                 unvisited: (0..).map(NodeId).zip(locations.iter().cloned()).collect(),
                 writers: vec![None; locations.len()],
                 notebook: apps.notebook.clone(),
@@ -102,6 +104,9 @@ impl Apps {
     }
 
     pub fn act(&self, user_action: UserAction) {
+        if !self.is_here[user_action.resident.index()] {
+            return;
+        }
         // A shard that has failed has said so to the director.
         let _ = self.user_actions[user_action.resident.index() % self.user_actions.len()].send(user_action);
     }

@@ -15,7 +15,7 @@ use crate::watch::{News, Watcher};
 /// Notes are written this often, so that the threads that unpack them wake for whole batches.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
 
-pub(super) struct Notebook {
+pub(crate) struct Notebook {
     clock: Clock,
     page: Mutex<Page>,
 }
@@ -25,6 +25,9 @@ struct Page {
     notes: Vec<Note>,
     /// From time zero on.
     ending: Option<Ending>,
+    /// Sends that are settled, less those that have been reopened or that apps have added.
+    settled_here: i64,
+    settled_elsewhere: i64,
     is_closed: bool,
 }
 
@@ -50,7 +53,11 @@ impl Notebook {
         let now = self.clock.now();
         for mut note in notes.into_iter().filter(|_| !page.is_closed) {
             note.at = now;
-            page.ending.iter_mut().for_each(|ending| ending.observe(&note));
+            if let Some(ending) = &mut page.ending {
+                let before = ending.unsettled() as i64;
+                ending.observe(&note);
+                page.settled_here += before - ending.unsettled() as i64;
+            }
             page.notes.push(note);
         }
     }
@@ -58,6 +65,18 @@ impl Notebook {
     /// When the run is to stop, and how many sends are unsettled. `None` before time zero.
     pub fn outlook(&self) -> Option<(Instant, u64)> {
         self.page().ending.as_ref().map(|ending| (ending.stops_at(), ending.unsettled()))
+    }
+
+    pub fn settled(&self) -> i64 {
+        self.page().settled_here
+    }
+
+    pub fn set_settled_elsewhere(&self, settled: i64) {
+        let page = &mut *self.page();
+        if let Some(ending) = page.ending.as_mut().filter(|_| settled != page.settled_elsewhere) {
+            ending.observe_elsewhere(self.clock.now(), settled.saturating_sub(page.settled_elsewhere));
+            page.settled_elsewhere = settled;
+        }
     }
 
     pub fn close(&self) {
