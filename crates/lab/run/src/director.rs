@@ -106,7 +106,7 @@ impl Director {
             if now >= next_tick {
                 (self.watcher)(News::Progress(Progress {
                     at: now - zero,
-                    settled: outline.sends - unsettled,
+                    settled: outline.sends.saturating_sub(unsettled),
                 }));
                 next_tick = now + TICK;
             }
