@@ -60,3 +60,14 @@ fn the_seeds_that_once_failed_untraced_pass() {
 fn known_issue_a_megabyte_crosses_its_windows_within_a_day() {
     Trial::draw_on(2_049_995, ModemKind::Ideal).play().unwrap_or_else(|failure| panic!("{failure}"));
 }
+
+#[test]
+fn the_first_seeds_pass_with_their_regions_dealt_out_among_counties() {
+    let (seeds, borders) = (1..31, [harbor_faults::Harsh::Borders]);
+    let counties = seeds.clone().map(|seed| Trial::draw(seed).with(&borders).script().scenario.counties);
+    assert!(counties.filter(|names| names.iter().any(|name| *name != names[0])).count() > 25);
+    let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let verdicts = play_seeds(seeds, &borders, threads, |_, _| {});
+    let failures: Vec<_> = verdicts.iter().filter(|(_, verdict)| verdict.is_err()).collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}

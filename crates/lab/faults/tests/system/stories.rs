@@ -84,3 +84,18 @@ fn short_lifetimes_over_windows_expire_some_messages_and_deliver_others() {
 fn custody_alone_carries_mail_through_blackouts() {
     play(Story::Blackouts, &["accepted_unshown=0"]);
 }
+
+#[test]
+fn a_storm_over_three_counties_is_saved_with_them_and_loses_nothing() {
+    let variant = harbor_generate::Variant {
+        nodes: Some(75),
+        residents: Some(300),
+        counties: Some(3),
+        ..Default::default()
+    };
+    let folder = tempfile::tempdir().unwrap();
+    Story::Storm.generate_as(variant).unwrap().save(folder.path()).unwrap();
+    let scenario = Scenario::load(folder.path()).unwrap();
+    assert_eq!(HashSet::<_>::from_iter(&scenario.counties).len(), 3);
+    play_within(&scenario, 1, &mut (), false, &["unshown=0", "unsettled=0", "emergency_refused=0"]);
+}
