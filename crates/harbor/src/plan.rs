@@ -138,6 +138,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::sim::restart_on_huge_pages();
     let (began, mut survey) = (Instant::now(), Survey::load(&args.region)?);
+    // A county must carry its own storm, and can build nothing at its neighbours' sites.
+    let region = &mut survey.region;
+    let guests =
+        Vec::from_iter(region.node_ids().filter(|&node| region.is_guest(node) && !region.node(node).revoked));
+    guests.iter().for_each(|guest| region.nodes[guest.index()].revoked = true);
+    let shares_air = region.channels.iter().any(|it| it.members.iter().any(|member| guests.contains(member)));
+    ensure!(
+        !(shares_air && (args.afresh || args.retune)),
+        "another county shares a channel, so the plan may only add, and can't use --afresh or --retune"
+    );
     let residents = residents(&survey, &args.region)?;
     survey.region.infer_modems();
     if let Some(band) = args.band {
@@ -200,7 +210,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         steps: args.steps.map(usize::from),
         spares: args.spares.into(),
         afresh: args.afresh,
-        retune: (args.retune || args.keep_channels).then_some(args.retune),
+        retune: (args.retune || args.keep_channels || shares_air).then_some(args.retune),
         wifi_km: args.wifi_km,
         radio_km: args.radio_km,
         prices: Prices { node: node_price, modem: modem_price, wifi: wifi_price, wifi_km: wifi_km_price },
@@ -227,7 +237,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     say!("That took {} s. The page is {}", began.elapsed().as_secs(), path.display())?;
     match &args.write {
         Some(path) => {
-            let planned = findings.survey();
+            let mut planned = findings.survey();
+            guests.iter().for_each(|guest| planned.region.nodes[guest.index()].revoked = false);
             let pairs = planned.region.nodes.iter().zip(&findings.ground.survey.region.nodes);
             let addressed = pairs.filter(|(new, old)| new.site.address != old.site.address).count();
             if addressed > 0 {

@@ -234,6 +234,65 @@ fn a_neighbour_can_neither_retune_our_channel_nor_vouch_for_a_third_county() -> 
 }
 
 #[test]
+fn the_planner_keeps_a_treaty_and_builds_nothing_at_a_neighbours_site() -> Result<()> {
+    let office = neighbours()?;
+    office.refuses("plan hill.toml --afresh", "another county shares a channel")?;
+    office.run("region treaty moor.toml moor hill/region.plan --link Depot College")?;
+    let before = office.plan("moor")?.region;
+    office.run("plan moor.toml --write planned.toml --wifi-km 20")?;
+    office.run("region sign planned.toml moor")?;
+    let after = office.plan("moor")?.region;
+    assert_eq!(
+        (after.treaties, after.links, after.channels),
+        (before.treaties, before.links, before.channels)
+    );
+    assert!(!after.nodes[2].revoked);
+    Ok(())
+}
+
+#[test]
+fn the_operator_is_warned_of_a_revoked_refuge_and_of_a_file_that_lacks_a_county() -> Result<()> {
+    let office = neighbours()?;
+    office.run("region revoke hill.toml College")?;
+    office.run("region sign hill.toml hill")?;
+    office.says(BAY_SIGNS, "your refuge \"College\" has been revoked")?;
+    office.copy("bay.toml", "old.toml")?;
+    office.run("region treaty bay.toml bay moor/region.plan")?;
+    office.says("region sign old.toml bay", "it ends the treaty with \"moor\"")
+}
+
+#[test]
+fn mail_crosses_a_shared_channel_and_a_county_that_lies_between() -> Result<()> {
+    let (mut office, port) = (Office::new()?, free_ports(4 * PORTS_EACH)?);
+    for (county, sites, place) in [("bay", BAY, 0), ("hill", HILL, 1), ("moor", HILL, 2)] {
+        office.found(county, sites, port + place * PORTS_EACH)?;
+    }
+    office.edit("bay.toml", "\"mesh\"", "\"bay-air\"")?;
+    office.run(&format!("{BAY_SIGNS} --share bay-air Depot"))?;
+    office.run(HILL_SIGNS)?;
+    let modem = format!("tcp = \"127.0.0.1:{}\"", port + 3 * PORTS_EACH);
+    office.edit("hill.toml", "device = \"/dev/ttyUSB0\"\nbaud = 115200", &modem)?;
+    let key = format!("key = \"{}\"", hex::encode(office.plan("bay")?.region.guests()[0].key.0));
+    office.edit("bay.toml", &key, &format!("{key}\nmodem = {{ channel = \"bay-air\", {modem} }}"))?;
+    office.run("region treaty moor.toml moor hill/region.plan --link Depot College")?;
+    for county in ["hill", "bay", "moor"] {
+        office.run(&format!(
+            "region treaty {county}.toml {county} bay/region.plan hill/region.plan moor/region.plan"
+        ))?;
+        office.start(&format!("region air {county}.toml"))?;
+        for node in fs::read_dir(office.path(county).join("nodes"))? {
+            office.start(&format!("node {county}/nodes/{}/node.toml", node?.file_name().display()))?;
+        }
+    }
+    office.run("app --folder ana --region bay/region.plan init Ana Quay")?;
+    let ben = office.run("app --folder ben --region moor/region.plan init Ben College")?;
+    office.run(&format!("app --folder ana add --name {}", ben.trim()))?;
+    office.start("app --folder ben follow")?;
+    office.until("watch bay --once", "border with hill: open by radio")?;
+    office.run("app --folder ana send --to Ben Hello --until delivered --timeout-s 120").map(drop)
+}
+
+#[test]
 fn two_running_counties_carry_mail_take_in_an_evacuee_whose_county_is_gone_and_part() -> Result<()> {
     let (mut office, port) = (Office::new()?, free_ports(2 * PORTS_EACH)?);
     office.found("bay", BAY, port)?;

@@ -48,7 +48,7 @@ pub fn sign(
     deployment.vouch_for(&region, &leave.keep)?;
     deployment.revoke(revoked);
     deployment.number_revocations(premises.iter().map(|site| site.revocation));
-    edited.map(RegionFile::save).transpose()?;
+    let is_edited = edited.map(RegionFile::save).transpose()?.is_some();
     let before = deployment.latest().cloned();
     let serial = deployment.sign(
         region,
@@ -57,6 +57,14 @@ pub fn sign(
     say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
     if let Some((old, new)) = before.as_ref().zip(deployment.latest()) {
         tell_of_keys(old, new);
+        for county in
+            old.region.counties().iter().filter(|it| !is_edited && new.region.county(it.code).is_none())
+        {
+            warn(format_args!(
+                "it ends the treaty with {}, which the region file lacks. If that is a slip, run `harbor region treaty` with --renew",
+                quoted(&county.name)
+            ));
+        }
         for county in changed_borders(old, new)
             .into_iter()
             .filter(|county| !deployment.is_treating_with(county.founder))

@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -62,6 +63,11 @@ impl Drop for Office {
 pub fn free_ports(count: u16) -> Result<u16> {
     let is_free =
         |first: &u16| (0..count).all(|offset| TcpListener::bind(("127.0.0.1", first + offset)).is_ok());
-    let from = 25_000 + (std::process::id() % 100) as u16 * count;
-    (from..27_000).step_by(count.into()).find(is_free).context("no ports are free")
+    // Tests of one process may ask before either has bound a port.
+    static GIVEN: AtomicU16 = AtomicU16::new(0);
+    let from = 25_000 + (std::process::id() % 50) as u16 * 64;
+    std::iter::repeat_with(|| from + GIVEN.fetch_add(count, Ordering::Relaxed))
+        .take(50)
+        .find(is_free)
+        .context("no ports are free")
 }

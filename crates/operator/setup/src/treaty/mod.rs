@@ -81,6 +81,15 @@ pub fn agree(
     add_modems_on(&mut region, Region::is_shared);
 
     for map in &maps {
+        let hosts = map
+            .code()
+            .into_iter()
+            .flat_map(|host| region.refuge_of(NodeId(0)).into_iter().map(move |it| it.seen_from(host)));
+        let lost =
+            hosts.filter_map(|gateway| map.nodes.get(gateway.index())).filter(|gateway| gateway.revoked);
+        warnings.extend(lost.map(|it| {
+            format!("your refuge {} has been revoked, so name another with --refuge", quoted(&it.name))
+        }));
         // They may have yet to sign, and their row must have the border by the time that they do.
         let mut signed = map.clone();
         border::mirror(&mut signed, &region)?;

@@ -109,6 +109,11 @@ fn channel(region: &Region, name: &str) -> anyhow::Result<usize> {
             quoted(&region.node(first).name)
         );
     }
+    ensure!(
+        region.channels[index].radio.modem.is_some(),
+        "the channel {} must state its \"modem\" and tuning, and not leave those to each member, before two counties can share it",
+        quoted(name)
+    );
     Ok(index)
 }
 
