@@ -193,6 +193,18 @@ fn whoever_a_removed_member_adds_learns_that_nobody_took_it() -> Result<(), Erro
 }
 
 #[test]
+fn a_new_invitation_may_drop_someone_who_was_still_to_be_told() -> Result<(), Error> {
+    let mut world = World::with_group(4, 3);
+    world.claim(C, B, (D, 1));
+    world.flush();
+    world.edit(A, &[], &[B])?;
+    world.edit(A, &[B], &[])?;
+    world.calm(3);
+    world.assert_members(&[A, B, C]);
+    Ok(())
+}
+
+#[test]
 fn lists_agree_after_a_partition_that_outlasts_every_message() -> Result<(), Error> {
     let mut world = World::with_group(5, 4);
     world.edit(A, &[E], &[])?;

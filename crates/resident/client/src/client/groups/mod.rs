@@ -226,7 +226,8 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Contact(conversation.contact.clone()));
             self.book.add(conversation);
         }
-        let handle = self.book.handle_of(&key).ok_or(Error::UnknownContact)?;
+        // Their card was only in a list that an invitation has replaced, and we never wrote to them.
+        let Some(handle) = self.book.handle_of(&key) else { return Ok(()) };
         let to = self.book.read(&self.records, handle, |known| known.contact.card)?;
         self.send(now, Draft { id, to, body, lifetime })
     }
