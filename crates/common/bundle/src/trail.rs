@@ -1,5 +1,7 @@
 //! What a bundle has met between counties. No county hears of another's faults, so its mail carries what it needs of them.
 
+use std::num::NonZeroU32;
+
 use harbor_region::CountyCode;
 use serde::{Deserialize, Serialize};
 
@@ -11,10 +13,12 @@ pub struct Trail {
     pub is_overland: bool,
     /// The counties that could bring it no nearer to its target, in order. No later way passes through them.
     pub dead_ends: [Option<CountyCode>; 3],
+    /// Once it has crossed several: the least distance that it has been from its target, since the last two changed.
+    pub nearest: Option<NonZeroU32>,
 }
 
 impl Trail {
-    pub const NONE: Self = Self { crossings: 0, is_overland: false, dead_ends: [None; 3] };
+    pub const NONE: Self = Self { crossings: 0, is_overland: false, dead_ends: [None; 3], nearest: None };
 
     pub fn is_imported(self) -> bool {
         self.crossings > 0

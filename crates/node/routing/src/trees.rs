@@ -61,7 +61,7 @@ impl Trees {
         let (found, approaches) = self.0.get_mut(&Class::of(topology, journey, terms))?;
         let tree = &Tree { topology, found };
         let approaches = approaches
-            .get_or_insert_with(|| Approaches::new(topology, chart, tree, journey.lane.is_urgent()));
+            .get_or_insert_with(|| Approaches::new(now, topology, chart, tree, journey.lane.is_urgent()));
         Choice { topology, chart, tree, approaches, bearings: &mut self.1 }.exit(journey.target, trail)
     }
 }

@@ -134,7 +134,12 @@ mod tests {
         };
         let [home, target, dead_ends @ ..] =
             [(); 5].map(|()| (number() as u16).try_into().ok().map(CountyCode));
-        let trail = Trail { crossings: number() as u8, is_overland: number() == 0, dead_ends };
+        let trail = Trail {
+            crossings: number() as u8,
+            is_overland: number() == 0,
+            dead_ends,
+            nearest: number().try_into().ok(),
+        };
         let style =
             if number() == 0 { Style { abroad: Abroad { home, target, trail }, ..style } } else { style };
         let row = Row {

@@ -49,6 +49,10 @@ impl Abroad {
         if { Flag::RARE }.code(coder, self.trail.dead_ends != trail.dead_ends) {
             trail.dead_ends = self.trail.dead_ends.map(|it| county(coder, it));
         }
+        if { Flag::SELDOM }.code(coder, self.trail.nearest.is_some()) {
+            trail.nearest =
+                Number::new(9).code(coder, self.trail.nearest.map_or(0, u32::from)).try_into().ok();
+        }
         Self { home, target, trail }
     }
 }

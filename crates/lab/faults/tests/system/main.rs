@@ -2,6 +2,7 @@
 
 mod alerts;
 mod astray;
+mod borders;
 mod bulk_for_air;
 mod calls;
 mod closed_apps;

@@ -113,7 +113,7 @@ impl Ways {
 pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
     if target.is_abroad() {
         // They were dead ends for another target. The count of borders runs on, as two counties may disagree.
-        entry.trail.dead_ends = Trail::NONE.dead_ends;
+        (entry.trail.dead_ends, entry.trail.nearest) = Default::default();
         cx.custody.set_trail(key, entry.trail);
     } else {
         send_round(cx, key, entry, target);

@@ -162,13 +162,19 @@ impl<D: Disk> Custody<D> {
     /// Makes a second copy of a held bundle, with a course of its own.
     pub fn copy(&mut self, now: Instant, key: Key, course: Course, can_leave: bool) -> Option<Key> {
         let mut bundle = self.bundle(now, key)?;
-        bundle.route = course.onto(bundle.route);
+        bundle.route = Route { trail: bundle.route.trail.afresh(), ..course.onto(bundle.route) };
         self.take_in(now, bundle, || can_leave)
     }
 
     /// Has a bundle routed afresh on this course. Any handover of it is void.
     pub fn send_on(&mut self, key: Key, course: Course) {
         self.offers.forget(key);
+        // What it met on its way to one node says nothing of the way to another.
+        if let Some(entry) =
+            self.index.get(key).filter(|it| course.target.is_abroad() && it.course.target != course.target)
+        {
+            self.set_trail(key, entry.trail.afresh());
+        }
         self.set_course(key, course);
         self.requeue(key);
     }

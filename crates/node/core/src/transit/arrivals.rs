@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Kind};
+use harbor_bundle::{Bundle, Kind, Lane};
 use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 use harbor_routing::{CarrierId, Hop, Journey};
 use harbor_store::Disk;
@@ -24,6 +24,12 @@ impl Transit {
     pub(super) fn end_handover<D: Disk>(&mut self, cx: &mut Context<D>, ticket: Ticket, event: &Event) {
         let (hop, due) = self.in_flight.remove(&ticket).map(|(hop, _, due)| (hop, due)).unzip();
         let Some((key, entry)) = cx.custody.redeem(ticket) else { return };
+        if let Some(hop) = hop
+            && entry.needs_disk()
+            && entry.lane != Lane::Bulk
+        {
+            cx.routes.handle_answer(cx.now, hop, matches!(event, Event::Handed(_) | Event::Relayed(_)));
+        }
         match event {
             Event::Refused(_) => {
                 self.refusals.note(cx.now, key, &entry);

@@ -39,9 +39,10 @@ impl Passed {
     pub fn take_turn<D>(&self, cx: &Context<D>, key: Key, entry: &Entry, hop: Hop) -> Result<(), Duration> {
         let is_same = |it: &&Passage| (it.whose, it.hop) == (entry.fingerprint, hop) && cx.now < it.until;
         let Some(passage) = self.0.get(&key).filter(is_same) else { return Ok(()) };
-        // No word of a neighbour's disk comes by air.
+        // No word of a neighbour's disk comes by air, or across a border.
         let graph = cx.routes.graph();
-        let is_well = !graph.is_metered(hop.from) && !cx.routes.is_ailing(graph.contact(hop).peer);
+        let peer = graph.contact(hop).peer;
+        let is_well = !graph.is_metered(hop.from) && !graph.is_guest(peer) && !cx.routes.is_ailing(peer);
         if is_well { Ok(()) } else { Err((passage.until - cx.now).max(SHORTEST_REST)) }
     }
 

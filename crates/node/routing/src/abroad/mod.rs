@@ -7,8 +7,10 @@
 
 mod chart;
 mod parts;
+mod refusals;
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Trail};
@@ -17,18 +19,22 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::links::State;
-use crate::search::{BLOCKED, Terms, Tree, idle_hop_cost};
+use crate::search::{AILING, BLOCKED, Terms, Tree, idle_hop_cost};
 use crate::topology::Topology;
 use crate::{Hop, Journey, Router, Step};
 pub(crate) use chart::Chart;
 use chart::{District, NO_WAY, RADIO_HOP};
 pub(crate) use parts::Parts;
+pub(crate) use refusals::{Refusals, TERM};
 
 /// What a hop by radio is taken to need, in a county that has no channel to go by.
 const USUAL_HOP: Duration = Duration::from_millis(350);
 const USUAL_HOP_COST: u64 = 3_500_000;
 /// Guests whose costs are within this part of a hop share the mail, as their loads are not known.
 const TIE_PARTS: u64 = 4;
+/// A way to an exit may pass a node that is further from the target, and chooses again. That is rare, so only a bundle
+/// that has crossed so many borders spends bits on saying how near it has been.
+const UNWATCHED_CROSSINGS: u8 = 3;
 /// Each has a distance for every gate.
 const MOST_BEARINGS: usize = 1024;
 
@@ -51,6 +57,8 @@ pub struct Exit {
     pub(crate) step: Step,
     /// Links should carry it all the way.
     pub(crate) is_by_ip: bool,
+    /// It is not blocked, doubtful or refused, and passes no failing disk.
+    is_open: bool,
 }
 
 /// How far some district is.
@@ -69,10 +77,12 @@ pub(crate) struct Approaches {
     gates: Vec<Option<(u64, Vec<NodeId>)>>,
     hop: Duration,
     hop_cost: u64,
+    /// The guests that would refuse such a bundle.
+    refusing: Vec<NodeId>,
 }
 
 impl Approaches {
-    pub fn new(topology: &Topology, chart: &Chart, tree: &Tree, is_urgent: bool) -> Self {
+    pub fn new(now: Instant, topology: &Topology, chart: &Chart, tree: &Tree, is_urgent: bool) -> Self {
         let mut channels = Vec::from_iter(topology.graph.segments.iter().filter(|it| it.is_metered()));
         channels.sort_by_key(|it| it.spec.delay);
         let (hop, hop_cost) = channels
@@ -80,13 +90,22 @@ impl Approaches {
             .map_or((USUAL_HOP, USUAL_HOP_COST), |it| (it.spec.delay, idle_hop_cost(it, is_urgent)));
         // Emergencies gather at one guest, so that they never collide with each other beyond it.
         let margin = if is_urgent { 0 } else { hop_cost / TIE_PARTS };
+        let guests = chart.gates.iter().flat_map(|gate| &gate.guests).copied();
+        let refusing =
+            guests.filter(|&guest| !is_urgent && refusals::is_refusing(now, topology, guest)).collect();
+        let approaches = Self { gates: Vec::new(), hop, hop_cost, refusing };
         let gates = chart.gates.iter().map(|gate| {
-            let costs = || gate.guests.iter().filter_map(|&guest| Some((tree.cost(guest)?, guest)));
+            let costs =
+                || gate.guests.iter().filter_map(|&guest| Some((approaches.cost(tree, guest)?, guest)));
             let (least, first) = costs().min()?;
             let close = costs().filter(|&(cost, guest)| guest == first || cost < least + margin);
             Some((least, close.map(|(_, guest)| guest).collect()))
         });
-        Self { gates: gates.collect(), hop, hop_cost }
+        Self { gates: gates.collect(), ..approaches }
+    }
+
+    fn cost(&self, tree: &Tree, guest: NodeId) -> Option<u64> {
+        Some(tree.cost(guest)? + if self.refusing.contains(&guest) { BLOCKED } else { 0 })
     }
 }
 
@@ -115,13 +134,12 @@ impl Choice<'_> {
         if trail.is_overland || !self.topology.fiber.is_in_doubt() || exit.is_some_and(is_by_fiber) {
             return exit;
         }
-        self.best(target, Trail { is_overland: true, ..trail })
+        self.best(target, Trail { is_overland: true, nearest: None, ..trail })
     }
 
-    /// A way that is blocked or doubtful is the last resort.
+    /// A way that is not open is the last resort.
     fn best(&mut self, target: NodeId, trail: Trail) -> Option<Exit> {
-        let tree = self.tree;
-        let is_open = |exit: &Exit| tree.cost(exit.guest) < Some(BLOCKED);
+        let is_open = |exit: &Exit| exit.is_open;
         let onward = self.cheapest(target, trail);
         onward.filter(is_open).or_else(|| {
             let aside = trail.with_dead_end(self.chart.code).and_then(|trail| self.cheapest(target, trail));
@@ -129,36 +147,39 @@ impl Choice<'_> {
         })
     }
 
-    fn cheapest(&mut self, target: NodeId, trail: Trail) -> Option<Exit> {
+    fn cheapest(&mut self, target: NodeId, mut trail: Trail) -> Option<Exit> {
         let Self { topology, chart, tree, approaches, .. } = *self;
         let district = chart.district_of(target)?;
         let bearing = self.bearings.of(chart, chart.district_of(topology.me)?, district, trail);
-        let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { bearing.from_here };
+        let nearest = trail.nearest.map_or(NO_WAY, NonZero::get).min(bearing.from_here);
+        let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { nearest };
+        trail.nearest =
+            NonZero::new(limit).filter(|_| limit != NO_WAY && trail.crossings >= UNWATCHED_CROSSINGS);
         let gates = chart.gates.iter().zip(&approaches.gates).zip(&bearing.from_gates);
         let by_gates =
             gates.filter(|&(_, &distance)| distance < limit).filter_map(|((gate, approach), &distance)| {
                 let (cost, guests) = approach.as_ref()?;
                 // From a gateway too, the first hop by radio leads only to the edge of its district.
-                let first = if gate.is_outlying { RADIO_HOP } else { distance.min(RADIO_HOP / 4 * 3) };
+                let first = if gate.is_outlying { RADIO_HOP / 8 * 9 } else { distance.min(RADIO_HOP) };
                 Some((
                     *cost,
                     distance.saturating_add(first),
                     guests[(district + topology.me.index()) % guests.len()],
                 ))
             });
-        let itself = topology.graph.guest_named(target).and_then(|guest| Some((tree.cost(guest)?, 0, guest)));
+        let itself = topology
+            .graph
+            .guest_named(target)
+            .and_then(|guest| Some((approaches.cost(tree, guest)?, 0, guest)));
         let part_cost = approaches.hop_cost / u64::from(RADIO_HOP);
-        let (_, beyond, guest) = itself
+        let (cost, beyond, guest) = itself
             .into_iter()
             .chain(by_gates)
             .min_by_key(|&(cost, beyond, _)| cost + u64::from(beyond) * part_cost)?;
         let mut step = tree.step(guest)?;
         step.wait += approaches.hop * (beyond / RADIO_HOP);
-        let is_by_ip = beyond < RADIO_HOP
-            && step.metered_hops == 0
-            && !step.has_window
-            && tree.cost(guest) < Some(BLOCKED);
-        Some(Exit { guest, trail, step, is_by_ip })
+        let is_by_ip = beyond < RADIO_HOP && step.metered_hops == 0 && !step.has_window && cost < BLOCKED;
+        Some(Exit { guest, trail, step, is_by_ip, is_open: cost < AILING })
     }
 }
 
@@ -167,7 +188,7 @@ impl Bearings {
         if self.0.len() > MOST_BEARINGS {
             self.0.clear();
         }
-        self.0.entry((target, Trail { crossings: 0, ..trail })).or_insert_with(|| {
+        self.0.entry((target, Trail { crossings: 0, nearest: None, ..trail })).or_insert_with(|| {
             let distances = chart.distances(target, trail);
             let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
             Bearing { from_here: distances[here], from_gates }

@@ -33,7 +33,7 @@ const TOLLS: [u64; 2] = [1 << 40, 1 << 32];
 /// A hop that has just gone down. Mail for a node that is restarting gathers next to it.
 pub(crate) const BLOCKED: u64 = 1 << 48;
 /// Only urgent bundles get through a node whose disk is failing. For the rest, any way that works is better.
-const AILING: u64 = 1 << 47;
+pub(crate) const AILING: u64 = 1 << 47;
 /// Keeps the sum of all prices on a way under that, and under what doubtful fiber adds.
 const DEAREST: f64 = (1u64 << 40) as f64;
 

@@ -1,0 +1,117 @@
+//! Mail between counties, through faults that only one county knows of.
+
+use harbor_bundle::Class;
+use harbor_region::NodeId;
+use harbor_scenario::{Action, DiskState, StartDisk};
+use harbor_sim::Outcome;
+
+use crate::story::{ANN, BOB, FIBER, HOUR_S, Story, WIFI};
+
+const SATELLITE: &str = "carrier = 'satellite', rate_bps = 1000000, delay_ms = 30";
+const SETTLED: [&str; 2] = ["unshown=0", "unsettled=0"];
+
+/// One letter for each node's county.
+fn story(counties: &str, homes: [u16; 2], links: &[(u16, u16, &str)], channels: &[&[u16]]) -> Story {
+    let mut story = Story::new(homes, links, channels);
+    story.counties = counties.chars().map(String::from).collect();
+    story
+}
+
+fn chat(story: &mut Story, at_s: u64) {
+    for pair in [[ANN, BOB], [BOB, ANN]] {
+        story.send_as(Class::Emergency, at_s, pair, 60);
+        story.send(at_s + 1, pair, 60);
+        story.send(at_s + 2, pair, 60);
+    }
+}
+
+fn settles(story: Story, end_s: u64, limit: &str) -> Outcome {
+    story.play(end_s, &[SETTLED[0], SETTLED[1], limit])
+}
+
+fn count(outcome: &Outcome, name: &str) -> u64 {
+    outcome.summary.counts.get(name).copied().unwrap_or(0)
+}
+
+#[test]
+fn mail_of_every_class_crosses_counties_that_lie_between_by_link_and_by_radio() {
+    let mut story =
+        story("aabbbcdd", [0, 7], &[(0, 1, WIFI), (4, 5, FIBER)], &[&[1, 2, 3], &[3, 4], &[5, 6], &[6, 7]]);
+    chat(&mut story, 20);
+    story.send_as(Class::Bulk, 300, [ANN, BOB], 3000);
+    settles(story, HOUR_S, "all_p100_s=90");
+}
+
+#[test]
+fn after_a_cut_mail_takes_the_states_hub_and_not_the_long_way_by_radio() {
+    let links = [(0, 1, FIBER), (1, 2, FIBER), (2, 3, FIBER), (0, 4, SATELLITE), (3, 4, SATELLITE)];
+    let mut story = story("abcds", [0, 3], &links, &[&[0, 1], &[1, 2], &[2, 3]]);
+    (0..3).for_each(|link| story.sever(link));
+    chat(&mut story, 60);
+    let outcome = settles(story, 600, "all_p100_s=1");
+    assert!(["emergency", "text"].iter().all(|&it| !outcome.summary.air_bytes.contains_key(it)));
+}
+
+#[test]
+fn mail_turns_back_from_a_county_whose_far_border_is_down_and_goes_round_by_another() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (0, 3, WIFI), (3, 4, WIFI), (4, 2, WIFI)];
+    let mut story = story("abcde", [0, 2], &links, &[]);
+    story.sever(1);
+    chat(&mut story, 100);
+    settles(story, 200, "all_p100_s=1");
+}
+
+#[test]
+fn mail_for_a_county_that_is_gone_does_not_circle_and_arrives_when_it_is_back() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (2, 0, WIFI), (1, 3, WIFI), (2, 3, WIFI)];
+    let mut story = story("abcd", [0, 3], &links, &[]);
+    story.outage(3, [10, 6 * HOUR_S]);
+    story.send(100, [ANN, BOB], 60);
+    let outcome = story.play(11 * HOUR_S, &SETTLED);
+    assert!(count(&outcome, "forwarded") < 400, "{:?}", outcome.summary.counts);
+}
+
+#[test]
+fn a_text_that_dies_with_a_node_of_another_county_is_repaired_though_its_sender_has_left() {
+    for by_radio in [false, true] {
+        let (links, channels): (&[_], &[&[u16]]) =
+            if by_radio { (&[], &[&[0, 1], &[1, 2]]) } else { (&[(0, 1, WIFI)], &[&[1, 2]]) };
+        let mut story = story("abb", [0, 2], links, channels);
+        story.at(5, Action::Move { resident: BOB, node: None });
+        story.send(20, [ANN, BOB], 60);
+        story.at(25, Action::Move { resident: ANN, node: None });
+        story.at(200, Action::Kill(vec![NodeId(2)]));
+        story.at(210, Action::Start { nodes: vec![NodeId(2)], disk: StartDisk::Empty });
+        story.go(220, BOB, 2);
+        story.play(5 * HOUR_S, &["unshown=0"]);
+    }
+}
+
+#[test]
+fn the_halves_of_a_county_reach_each_other_through_a_neighbour_only_once_it_is_cut_in_two() {
+    for is_cut in [false, true] {
+        let links = [(1, 4, FIBER), (0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI)];
+        let mut story = story("aabbaa", [0, 5], &links, &[&[1, 2], &[3, 4]]);
+        if is_cut {
+            story.sever(0);
+        }
+        chat(&mut story, 100);
+        let outcome = settles(story, HOUR_S, "all_p100_s=90");
+        assert_eq!(count(&outcome, "sent_round") > 0, is_cut);
+    }
+}
+
+#[test]
+fn texts_go_round_a_neighbours_node_whose_disk_has_failed() {
+    for (by_radio, failing) in [(false, 2), (false, 3), (true, 2)] {
+        let links = [(0, 1, WIFI), (1, 3, WIFI), (3, 4, WIFI), (2, 4, WIFI), (0, 2, WIFI)];
+        let mut story = match by_radio {
+            true => story("aabbb", [0, 4], &links[2..4], &[&[0, 1], &[0, 2], &[1, 3]]),
+            false => story("aabbb", [0, 4], &links, &[]),
+        };
+        story.at(10, Action::Disk { nodes: vec![NodeId(failing)], state: DiskState::Failing });
+        chat(&mut story, 100);
+        let outcome = settles(story, 2 * HOUR_S, if by_radio { "all_p100_s=1800" } else { "all_p100_s=60" });
+        assert!(count(&outcome, "held_for_failing_neighbour") < 100, "{:?}", outcome.summary.counts);
+    }
+}
