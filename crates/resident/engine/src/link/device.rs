@@ -140,7 +140,9 @@ impl Device {
                 .for_each(|from| *from = format!("{}: {from}", host.name));
         }
         alerts.extend_from_slice(&own.alerts);
-        Status { detour: self.home.detour(), visits, alerts, ..own.clone() }
+        let is_by_host = self.met_host.is_some() || self.home.lines.host.is_some();
+        let turned_away = own.turned_away.clone().filter(|_| !is_by_host);
+        Status { detour: self.home.detour(), turned_away, visits, alerts, ..own.clone() }
     }
 
     /// Every packet has been given to the driver.

@@ -1,0 +1,73 @@
+// An evacuee's phone in a county that has a treaty with hers. BROWSER chooses the phone.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, before, test } from "node:test";
+
+import { HARBOR } from "../browser/programs.js";
+import { County, until } from "./county.js";
+import { Phone } from "./phone.js";
+import { PREPARED, Website } from "./website.js";
+
+const ALERT = "The shelter has room";
+const county = new County();
+const phone = new Phone(process.env.BROWSER === "firefox" ? "firefox" : "chromium", county.path("profile"));
+/** @type {Website} */
+let website;
+
+before(async () => {
+  await county.start();
+  await county.startNextCounty();
+  const treat = (/** @type {string} */ line) =>
+    execFileSync(HARBOR, ["region", "treaty", ...line.split(" ")], { cwd: county.folder, stdio: "pipe" });
+  treat("region.toml keys marsh/region.plan --link hill ford");
+  treat("marsh.toml marsh keys/region.plan");
+  await county.script("desk", "--region", county.plan, "publish");
+  await county.script("host", "--region", county.path("marsh/region.plan"), "publish");
+  await county.script("host", "alert", "send", ALERT);
+  website = new Website(county);
+});
+
+after(async () => {
+  await phone.close();
+  await website.setUp(false);
+  await county.close();
+});
+
+test("a prepared phone has its own mail at a host, shows its alert, and calls its desk", async () => {
+  await website.setUp(true);
+  let ana = await phone.prepare("Anastasia", "quay");
+  await website.setUp(false);
+  await ana.isTold(/at quay/);
+  await ana.press("Add a contact");
+  await ana.dialog.getByLabel("Their card").fill(county.benCard);
+  await ana.press("Add");
+  await ana.dialog.waitFor({ state: "detached" });
+  await ana.say("We are leaving");
+  await until(async () => (await county.list("ben")).length > 0);
+  await ana.page.close();
+  const key = String((await county.list("ben"))[0].key);
+  await county.script("ben", "send", "--to", key, "Where are you now?");
+
+  county.walkTo("ford");
+  ana = await phone.open(PREPARED);
+  await ana.isTold(/You are in “Marsh”, which carries your messages/);
+  await ana.isTold(new RegExp(ALERT));
+  await ana.press("I have read this");
+  await ana.page.getByRole("button", { name: "Alerts in force: 1" }).waitFor();
+  await ana.openChat("Ben");
+  await ana.sees("Where are you now?");
+  await ana.say("Safe at the ford");
+  await until(async () => (await county.list("ben", key)).some(({ text }) => text === "Safe at the ford"));
+
+  await ana.press("Back to conversations");
+  await ana.call("We need insulin");
+  await until(async () => (await county.script("host", "calls")).includes("We need insulin"));
+  assert.doesNotMatch(await county.script("desk", "calls"), /insulin/);
+  await ana.click(ana.page.getByRole("button", { name: "Back to Sound" }));
+  county.walkTo("quay");
+  await ana.isTold(/at quay/);
+  await county.script("ben", "send", "--to", key, "Welcome home");
+  await ana.openChat("Ben");
+  await ana.sees("Welcome home");
+});
