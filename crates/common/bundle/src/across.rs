@@ -32,6 +32,7 @@ impl ToNode {
             | Self::AskBacklog
             | Self::AskSaved(_)
             | Self::Calls(_)
+            | Self::Tag(_)
             | Self::Forgo(_) => {}
         }
         self
@@ -70,6 +71,7 @@ impl ToApp {
             | Self::Postponed { .. }
             | Self::Failing
             | Self::Backlog { .. }
+            | Self::Pass(_)
             | Self::Lacks(_)
             | Self::Calls(_) => {}
         }
@@ -78,6 +80,6 @@ impl ToApp {
 
     /// An app believes it only from a gateway of its own county.
     pub fn stays_at_home(&self) -> bool {
-        matches!(self, Self::Bulletin(_) | Self::Calls(_))
+        matches!(self, Self::Bulletin(_) | Self::Calls(_) | Self::Pass(_))
     }
 }

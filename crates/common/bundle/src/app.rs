@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::bulletin::{Bulletin, BulletinId, BulletinRequest};
 use crate::{
-    BundleId, Class, Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey, Signature, Whereabouts,
+    BundleId, Class, Envelope, Instant, Kind, Lifetime, Mailbox, Pass, PassTag, ResidentKey, Signature,
+    Whereabouts,
 };
 
 pub const LARGEST_PACKET_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + 256;
@@ -85,6 +86,8 @@ pub enum ToNode {
     Forgo(u64),
     /// It follows the submissions that it names, and replaces any earlier one for that mailbox.
     Foresee(Foresight),
+    /// For the note in the `Attach` that it follows, at a node of another county.
+    Tag(PassTag),
 }
 
 /// The receipts that an app's messages to one contact are likely to get. If one comes while the app is closed, it stands
@@ -236,6 +239,8 @@ pub enum ToApp {
     /// It has to be submitted.
     Lacks(BundleId),
     Calls(ToDesk),
+    /// For a resident of the node's own county, if that has treaties. It follows `Attached`.
+    Pass(Pass),
 }
 
 /// Why a node can't save a message.

@@ -129,6 +129,11 @@ impl<D: Disk> Node<D> {
         })
     }
 
+    /// Without it, the node gives its residents no passes, and takes only their signatures from abroad.
+    pub fn set_gossip_key(&mut self, key: [u8; 32]) {
+        self.whereabouts.gossip_key = Some(key);
+    }
+
     /// A connection's first packet opens it.
     pub fn handle_app(&mut self, now: Instant, connection: AppConnection, packet: Packet<ToNode>) {
         self.apps.handle(context!(self, now), &mut self.whereabouts, connection, packet);

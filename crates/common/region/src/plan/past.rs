@@ -110,6 +110,14 @@ impl Plan {
         self.past.revocations.range((node, number)..=(node, number.or(Some(u32::MAX)))).next().is_some()
     }
 
+    /// Whether the holder of a node's key or an operator's has been shut out. They keep the gossip key.
+    pub fn has_lost_a_key(&self) -> bool {
+        let is_revoked = |node| self.region.node(node).revoked && !self.region.is_guest(node);
+        self.succession.operator() != self.succession.founder()
+            || self.past.revocations.iter().any(|&(node, _)| !self.region.is_guest(node))
+            || self.region.node_ids().any(is_revoked)
+    }
+
     /// Whether this plan, and so each later one, refuses the holder's key.
     pub fn voids(&self, holder: &Holder) -> bool {
         self.past.retired.contains(&holder.print())

@@ -47,7 +47,7 @@ fn an_evacuee_and_a_stranger_from_a_third_county_exchange_emergencies_by_radio()
 }
 
 #[test]
-fn a_keeper_that_is_wiped_unseen_gets_an_evacuees_proof_again() {
+fn a_keeper_that_is_wiped_unseen_hears_of_an_evacuee_again() {
     let mut story = state();
     story.go(10, BOB, 3);
     story.at(300, Action::Kill(COAST.into()));
@@ -91,7 +91,7 @@ fn a_text_that_drowned_with_its_county_goes_again_from_the_host() {
 }
 
 #[test]
-fn an_emergency_finds_one_of_a_crowd_whose_proofs_are_still_on_their_way() {
+fn an_emergency_finds_one_of_a_crowd_whose_notes_are_still_on_their_way() {
     let mut story = state();
     story.crowd = vec![0; 400];
     (3..403).for_each(|who| story.go(10 + u64::from(who) / 10, ResidentId(who), 3));
@@ -100,4 +100,20 @@ fn an_emergency_finds_one_of_a_crowd_whose_proofs_are_still_on_their_way() {
         story.send(120, [CAI, ResidentId(who + 1)], 60);
     }
     story.play(2 * HOUR_S, &["unshown=0", "unsettled=0", "all_p100_s=30"]);
+}
+
+#[test]
+fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_until_their_county_has_lost_a_key() {
+    let [with_passes, with_proofs] = [false, true].map(|has_lost_a_key| {
+        let mut story = Story::new([3, 0], &[(0, 1, WIFI), (0, 2, WIFI), (3, 4, WIFI)], &[&[2, 3]]);
+        story.counties = ["coast", "coast", "coast", "hills", "hills"].map(String::from).into();
+        story.region.nodes[1].revoked = has_lost_a_key;
+        story.crowd = vec![0; 200];
+        for who in (3..203).map(ResidentId) {
+            story.go(10, who, 4);
+        }
+        (3..13).for_each(|who| _ = story.send(1500, [BOB, ResidentId(who)], 60));
+        story.play(HOUR_S / 2, &["unshown=0"]).summary.channels.values().map(|it| it.airtime_s).sum::<f64>()
+    });
+    assert!(with_passes < with_proofs / 2.0, "{with_passes} s against {with_proofs} s");
 }

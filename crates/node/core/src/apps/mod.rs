@@ -166,6 +166,7 @@ impl Apps {
             }
             (ToNode::Calls(word), Some(sender)) => self.hear_desk(cx, app, sender, word),
             (ToNode::Untaken(calls), Some(sender)) => self.hear_caller(cx, sender, calls),
+            (ToNode::Tag(tag), Some(sender)) => cx.directory.set_tag(sender, Some(tag)),
             (ToNode::AskBacklog, Some(_)) => self.tell_backlog(app),
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
             (ToNode::AskWay(to), Some(_)) => {

@@ -126,6 +126,9 @@ impl Apps {
         };
         self.sessions.attached.insert(app, session);
         self.tell(app, ToApp::Attached);
+        if let Some(pass) = whereabouts.pass_of(cx, resident, attach.home) {
+            self.tell(app, ToApp::Pass(pass));
+        }
     }
 
     /// Its resident has attached to another node.

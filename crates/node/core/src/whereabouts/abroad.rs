@@ -1,10 +1,10 @@
 //! Notes that cross a border.
 //!
-//! Another county's word must divert nobody's mail, so a move is told in *proofs*, which carry the residents' signatures.
-//! Those cost nine times as much as a batch. A shelter can't see a keeper abroad change or lose its disk, so it refreshes
-//! with a *roll*, which moves nobody. The *reply* says whose proofs the keeper lacks, and who has moved on.
+//! Another county's word must divert nobody's mail. So a shelter sends a *roll*, which is a batch with a tag from each
+//! resident's [`Pass`]. The *reply* says who has moved on, and whose tags the keeper couldn't check. Those are told of
+//! again in *proofs*, which carry their signatures and cost five times as much.
 
-use harbor_bundle::{Envelope, Mailbox, ResidentKey, Signature, Whereabouts as Signed};
+use harbor_bundle::{Envelope, Mailbox, Pass, PassTag, ResidentKey, Signature, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
@@ -15,10 +15,10 @@ use crate::custody::Sender;
 
 /// The first byte of an envelope.
 const PROOFS_V1: u8 = 32;
-/// Proofs from a place that is [crowded](super::crowds).
-pub(super) const CROWDED_PROOFS_V1: u8 = 33;
 const ROLL_V1: u8 = 34;
-const REPLY_V1: u8 = 35;
+const REPLY_V1: u8 = 36;
+/// Added to the first two by a place that is [crowded](super::crowds).
+pub(super) const CROWDED: u8 = 1;
 
 /// In one bundle, which then takes about two frames.
 pub(super) const MOST_PROOFS: usize = 4;
@@ -27,6 +27,8 @@ const MOST_NAMES: usize = 32;
 
 /// The full name of a place, and each resident's key, stamp and signature.
 type Proofs = (NodeId, Vec<(ResidentKey, u64, Signature)>);
+/// The place has its full name, and the tags are in the order of the residents.
+type Roll = (Batch, Vec<Option<PassTag>>);
 /// Those whose proofs are wanted, and those who have gone, with the stamps that the roll gave them.
 type Reply = (Vec<[u8; 8]>, Vec<([u8; 8], u64)>);
 
@@ -35,8 +37,8 @@ pub fn crosses_borders(sealed: &[u8]) -> bool {
     matches!(sealed.first(), Some(PROOFS_V1..=REPLY_V1))
 }
 
-pub(super) fn are_proofs(sealed: &[u8]) -> bool {
-    matches!(sealed.first(), Some(&(PROOFS_V1 | CROWDED_PROOFS_V1)))
+pub(super) fn tells_of_moves(sealed: &[u8]) -> bool {
+    matches!(sealed.first(), Some(PROOFS_V1..REPLY_V1))
 }
 
 pub fn full_name<D>(cx: &Context<D>, node: NodeId) -> NodeId {
@@ -59,22 +61,74 @@ pub(super) fn encode_proofs<D>(cx: &Context<D>, place: NodeId, ids: &[Sender]) -
 /// For those who are at this node. `None` if none is.
 pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>> {
     let (_, notes) = batches::gather(cx.me, cx.directory, ids)?;
-    postcard::to_extend(&(full_name(cx, cx.me), notes), vec![ROLL_V1]).ok()
+    let tags = notes.iter().map(|&(id, _)| cx.directory.tag(Sender(id))).collect();
+    let roll: Roll = ((full_name(cx, cx.me), notes), tags);
+    postcard::to_extend(&roll, vec![ROLL_V1]).ok()
 }
 
 impl Whereabouts {
-    /// `None` if it is malformed.
+    /// A thief could make any pass with the gossip key, so a county that has lost a key has none.
+    pub fn pass_of<D>(&self, cx: &Context<D>, id: Sender, home: NodeId) -> Option<Pass> {
+        let plan = cx.routes.graph().plan();
+        let has_passes = plan.region.treaties.is_some() && !home.is_abroad() && !plan.has_lost_a_key();
+        Some(Pass::issue(self.gossip_key.as_ref().filter(|_| has_passes)?, id.0, home))
+    }
+
+    /// Whether it is worth keeping for the home. `None` if it is malformed.
     pub(super) fn open_from_abroad<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
         envelope: &Envelope,
-    ) -> Option<()> {
+    ) -> Option<bool> {
         let ((&form, body), home) = (envelope.sealed.split_first()?, envelope.to.home);
-        match form {
-            ROLL_V1 => answer_roll(cx, home, postcard::from_bytes(body).ok()?),
-            REPLY_V1 => self.take_reply(cx, home, postcard::from_bytes(body).ok()?),
-            _ => self.take_proofs(cx, home, postcard::from_bytes(body).ok()?, form == CROWDED_PROOFS_V1),
+        let is_crowded = form & CROWDED != 0;
+        match form & !CROWDED {
+            PROOFS_V1 => {
+                self.take_proofs(cx, home, postcard::from_bytes(body).ok()?, is_crowded).and(Some(true))
+            }
+            ROLL_V1 => self.take_roll(cx, envelope.to, postcard::from_bytes(body).ok()?, is_crowded),
+            REPLY_V1 => self.take_reply(cx, home, postcard::from_bytes(body).ok()?).and(Some(false)),
+            _ => None,
         }
+    }
+
+    /// True if it had news. The reply is no longer than the roll, and says of nobody where they are.
+    fn take_roll<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        Mailbox { home, hint }: Mailbox,
+        ((at, notes), tags): Roll,
+        is_crowded: bool,
+    ) -> Option<bool> {
+        (notes.len() <= MOST_NAMES && local_name(cx, at).is_abroad()).then_some(())?;
+        let ((mut wanted, mut gone), mut newcomers) = (Reply::default(), Vec::new());
+        for ((id, stamp_ms), tag) in batches::stamps(&notes).zip(tags) {
+            let known = cx.directory.get(id).filter(|known| known.home == home);
+            let is_proved =
+                || self.pass_of(cx, id, home).is_some_and(|pass| Some(pass.tag(at, stamp_ms)) == tag);
+            match known.and_then(|known| known.note.as_ref()).filter(|note| note.stamp_ms >= stamp_ms) {
+                None if is_proved() => {
+                    self.learn(cx, id, home, Note { at, stamp_ms, signed: None });
+                    newcomers.push(id);
+                }
+                None => wanted.push(id.0),
+                Some(note) if note.at != at => gone.push((id.0, stamp_ms)),
+                Some(_) => {}
+            }
+        }
+        if hint == 0 && wanted.len() + gone.len() > 0 {
+            let reply = postcard::to_extend(&(wanted, gone), vec![REPLY_V1]).ok()?;
+            post(cx, bundle(Mailbox { home, hint: 1 }, at, reply));
+        }
+        let covered =
+            Vec::from_iter(newcomers.iter().copied().filter(|&id| cx.directory.coverage.covers(id)));
+        if let Some(batch) = batches::encode(at, cx.directory, &covered) {
+            self.spread_batch(cx, home, &batch);
+        }
+        if is_crowded && !newcomers.is_empty() {
+            crowds::note(cx, home, at, newcomers.iter().copied());
+        }
+        Some(!newcomers.is_empty())
     }
 
     fn take_proofs<D: Disk>(
@@ -122,6 +176,7 @@ impl Whereabouts {
         (wanted.len() + gone.len() <= MOST_NAMES && home.is_abroad()).then_some(())?;
         for id in wanted.into_iter().map(Sender) {
             if cx.directory.get(id).is_some_and(|known| known.home == home && is_staying(cx, known)) {
+                cx.directory.set_tag(id, None);
                 self.announcements.tell_keeper(cx, id, home);
             }
         }
@@ -136,23 +191,4 @@ impl Whereabouts {
         }
         Some(())
     }
-}
-
-/// The reply is about as long as the roll at most, and says of nobody where they are.
-fn answer_roll<D: Disk>(cx: &mut Context<D>, home: NodeId, (shelter, notes): Batch) -> Option<()> {
-    (notes.len() <= MOST_NAMES && local_name(cx, shelter).is_abroad()).then_some(())?;
-    let (mut wanted, mut gone): Reply = Default::default();
-    for (id, stamp_ms) in batches::stamps(&notes) {
-        let known = cx.directory.get(id).filter(|known| known.home == home);
-        match known.and_then(|known| known.note.as_ref()).filter(|note| note.stamp_ms >= stamp_ms) {
-            None => wanted.push(id.0),
-            Some(note) if note.at != shelter => gone.push((id.0, stamp_ms)),
-            Some(_) => {}
-        }
-    }
-    if wanted.len() + gone.len() > 0 {
-        let reply = postcard::to_extend(&(wanted, gone), vec![REPLY_V1]).ok()?;
-        post(cx, bundle(Mailbox { home, hint: 1 }, shelter, reply));
-    }
-    Some(())
 }

@@ -12,7 +12,7 @@ use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::Disk;
 
-use super::abroad::{CROWDED_PROOFS_V1, MOST_PROOFS, encode_proofs, encode_roll};
+use super::abroad::{CROWDED, MOST_PROOFS, encode_proofs, encode_roll};
 use super::batches::{CROWDED_V2, bundle, encode, post};
 use super::crowds::CROWD_TIME;
 use super::inquiries::informant;
@@ -221,9 +221,15 @@ impl Announcements {
         self.entrusted.extend((!ids.is_empty()).then_some(Entrusted { at: cx.now, target, audience, ids }));
         let waiting =
             self.unsent.range(next..=last).chain(self.unsent.range(first..next)).map(|&(.., id)| id);
-        let needs_proofs = target.is_abroad() && rank == Rank::News;
+        let needs_proof = |id| {
+            target.is_abroad()
+                && rank == Rank::News
+                && (target.county() != home.county() || cx.directory.tag(id).is_none())
+        };
+        let needs_proofs = waiting.clone().next().is_some_and(needs_proof);
         let most = if needs_proofs { MOST_PROOFS } else { Kind::SEALING_BYTES / 9 };
-        let mut ids: Vec<_> = waiting.clone().take(most).collect();
+        let mut ids: Vec<_> =
+            waiting.clone().filter(|&id| needs_proof(id) == needs_proofs).take(most).collect();
         let sealed = loop {
             let sealed = match target.is_abroad() {
                 true if needs_proofs => break encode_proofs(cx, cx.me, &ids),
@@ -236,12 +242,12 @@ impl Announcements {
             }
         };
         if let Some(mut sealed) = sealed {
-            let rest = waiting.clone().nth(ids.len());
+            let rest = waiting.clone().find(|id| !ids.contains(id));
             let has_more = rest.inspect(|&id| _ = self.cursors.insert((rank, audience), id)).is_some();
             let is_prompt =
                 is_reached || is_urgent && !has_more && self.urgent_lead(cx.now) < URGENT_LEADS[0];
             if rank == Rank::News && !is_prompt {
-                sealed[0] = if needs_proofs { CROWDED_PROOFS_V1 } else { CROWDED_V2 };
+                sealed[0] = if target.is_abroad() { sealed[0] | CROWDED } else { CROWDED_V2 };
             }
             let sealed_bytes = sealed.len() as u32 + OVERHEAD_BYTES;
             let toll = cx.routes.toll(cx.now, Journey { target, lane: Lane::Text, sealed_bytes });

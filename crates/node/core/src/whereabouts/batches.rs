@@ -28,7 +28,7 @@ const SURE_TO_FIT: usize = (Kind::SEALING_BYTES - 5) / 18;
 pub(super) type Batch = (NodeId, Vec<([u8; 8], u64)>);
 
 pub fn tells_of_moves(sealed: &[u8]) -> bool {
-    is_batch(sealed) || abroad::are_proofs(sealed)
+    is_batch(sealed) || abroad::tells_of_moves(sealed)
 }
 
 fn is_batch(sealed: &[u8]) -> bool {
@@ -124,6 +124,7 @@ impl Whereabouts {
     /// Reads notes that have reached the node that they were bound for. True if they are then kept for their
     /// home: it may have been out so briefly that the shelter never knew.
     pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
+        let mut is_worth_keeping = true;
         match envelope.sealed.split_first() {
             Some((&(BATCH_V2 | CROWDED_V2), _)) => {
                 if let Some((shelter, notes)) = self
@@ -140,16 +141,10 @@ impl Whereabouts {
                 cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
-            _ if super::crosses_borders(&envelope.sealed)
-                && self.open_from_abroad(cx, envelope).is_some() =>
-            {
-                if !abroad::are_proofs(&envelope.sealed) {
-                    return false;
-                }
-            }
+            _ if let Some(has_news) = self.open_from_abroad(cx, envelope) => is_worth_keeping = has_news,
             _ => cx.tally.drop("malformed_note"),
         }
-        envelope.to.hint == 0 && envelope.to.home != cx.me
+        is_worth_keeping && envelope.to.hint == 0 && envelope.to.home != cx.me
     }
 
     /// Reads notes that are bound for another node. True if they are a batch for a keeper.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Mailbox, ResidentKey, Whereabouts as Signed};
+use harbor_bundle::{Instant, Mailbox, PassTag, ResidentKey, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key, Store};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct Directory {
     me: NodeId,
     /// A hint is the start of a key, so the claimants of one mailbox lie together.
     residents: BTreeMap<Sender, Resident>,
+    /// For the notes of visitors from abroad, until a keeper turns one down.
+    tags: BTreeMap<Sender, PassTag>,
     attached: usize,
     records_left: i64,
     /// So many are not for other homes' residents.
@@ -121,6 +123,7 @@ impl Directory {
         Self {
             me,
             residents: BTreeMap::new(),
+            tags: BTreeMap::new(),
             attached: 0,
             records_left,
             own_records: records_left / 2,
@@ -224,8 +227,18 @@ impl Directory {
 
     fn forget<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
         let Some(resident) = self.residents.remove(&id) else { return };
+        self.tags.remove(&id);
         self.coverage.count(id, resident.digest(), -1);
         self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
+    }
+
+    pub fn tag(&self, id: Sender) -> Option<PassTag> {
+        self.tags.get(&id).copied()
+    }
+
+    pub fn set_tag(&mut self, id: Sender, tag: Option<PassTag>) {
+        self.tags.remove(&id);
+        self.tags.extend(tag.filter(|_| self.residents.contains_key(&id)).map(|tag| (id, tag)));
     }
 
     pub fn set_app(&mut self, now: Instant, id: Sender, app: Option<AppId>) {

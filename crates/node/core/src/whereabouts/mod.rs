@@ -3,7 +3,7 @@
 //! The `directory` holds the residents who have attached here, and the latest note of each one who has moved. Notes within the
 //! `coverage` reach every node by `gossip` over IP links. Any other way they go by `announcing`, in `batches`, only to the node
 //! last visited and the *keeper* of their resident's mail: the home, or its first standing heir. Those hear of `crowds` whose
-//! news is late. The `register` tells the heirs, and other nodes make `inquiries`. Those that go `abroad` keep their signatures.
+//! news is late. The `register` tells the heirs, and other nodes make `inquiries`. Those that go `abroad` must prove themselves.
 
 pub mod abroad;
 pub mod addressing;
@@ -71,6 +71,7 @@ pub struct Whereabouts {
     inquiries: Inquiries,
     /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
+    pub gossip_key: Option<[u8; 32]>,
 }
 
 impl Whereabouts {
@@ -81,6 +82,7 @@ impl Whereabouts {
             register: Register::default(),
             inquiries: Inquiries::default(),
             superseded: Vec::new(),
+            gossip_key: None,
         }
     }
 

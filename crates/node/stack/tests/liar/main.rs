@@ -137,6 +137,14 @@ fn only_a_residents_own_signature_sends_her_mail_to_a_neighbour() {
             34_u8,
             shelter,
             vec![(key.0.first_chunk::<8>().expect("a key"), stamp_ms)],
+            vec![Some(
+                harbor_bundle::Pass::issue(
+                    net.division.keys[LIAR].gossip(),
+                    std::array::from_fn(|at| key.0[at]),
+                    home,
+                )
+                .tag(shelter, stamp_ms),
+            )],
         ));
         for sealed in [roll, proof] {
             net.mouths[0].send(note(BOB, sealed.expect("it encodes").into()));

@@ -1,10 +1,12 @@
 //! Other counties. An app names every node as its home county does, and renames those that it seals for someone abroad.
 
-use harbor_bundle::Mailbox;
+use harbor_bundle::app::ToNode;
+use harbor_bundle::{Mailbox, Pass};
 use harbor_region::{CountyCode, NodeId};
 
 use super::Client;
-use crate::{Card, Storage};
+use crate::state::Table;
+use crate::{Card, Error, Storage};
 
 impl<S: Storage> Client<S> {
     /// A county that has ended its last treaty may still be named in mail that was on its way.
@@ -36,6 +38,23 @@ impl<S: Storage> Client<S> {
     /// Whether the app last attached in another county.
     pub fn is_abroad(&self) -> bool {
         self.away_at().is_some_and(NodeId::is_abroad)
+    }
+
+    pub(super) fn keep_pass(&mut self, pass: Pass) -> Result<(), Error> {
+        if self.records.find(Table::Pass, 0)? != Some(pass) {
+            self.records.put(Table::Pass, 0, &pass);
+        }
+        Ok(())
+    }
+
+    /// With no pass, the host sends our signature home.
+    pub(super) fn show_pass(&mut self) -> Result<(), Error> {
+        if let Some(note) = self.profile.note.as_deref().filter(|note| note.at.is_abroad())
+            && let Some(pass) = self.records.find::<Pass>(Table::Pass, 0)?
+        {
+            self.packets.push(ToNode::Tag(pass.tag(note.at, note.stamp_ms)));
+        }
+        Ok(())
     }
 
     /// A host county knows nothing of our desks, so a call from there sets out for the one that is nearest to our home.

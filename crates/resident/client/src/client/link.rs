@@ -98,7 +98,10 @@ impl<S: Storage> Client<S> {
         self.clock.iter_mut().for_each(|clock| clock.hear_packet());
         match (self.link.phase, packet) {
             (_, packet) if self.is_abroad() && packet.stays_at_home() => {}
-            (Phase::Greeting, ToApp::Challenge(challenge)) => self.prove(now, challenge),
+            (Phase::Greeting, ToApp::Challenge(challenge)) => {
+                self.prove(now, challenge);
+                self.show_pass()?
+            }
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,
             // It ends the attachment that a later note had ended already.
             (Phase::Greeting, ToApp::Detached) if self.link.rivalry.is_outbidding() => {}
@@ -128,6 +131,7 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Lacks(bundle)) => self.link.repeats.handle_lacks(bundle),
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
+            (Phase::Attached(_), ToApp::Pass(pass)) => self.keep_pass(pass)?,
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => {
                 self.handle_delivery(now, &delivery)?;

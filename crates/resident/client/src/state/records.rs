@@ -79,6 +79,8 @@ pub enum Table {
     Release = 56,
     /// By its id.
     Group = 60,
+    /// It has one row.
+    Pass = 72,
 }
 
 impl Table {
