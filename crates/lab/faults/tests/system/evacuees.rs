@@ -117,3 +117,21 @@ fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_until_their_county_has_lost_a
     });
     assert!(with_passes < with_proofs / 2.0, "{with_passes} s against {with_proofs} s");
 }
+
+#[test]
+fn mail_and_notes_that_reach_different_remnants_of_a_county_meet_at_its_refuge() {
+    // The coast has 18 gateways in a row, and a mast at each end. The hills lie between the moors and the fens, its refuge.
+    let links =
+        Vec::from_iter((1..18).chain([21, 22]).map(|node| (node - 1, node, WIFI)).chain([(20, 23, WIFI)]));
+    let channels: [&[u16]; 5] = [&[0, 18], &[17, 19], &[18, 23], &[19, 24], &[22, 24]];
+    let mut story = Story::new([21, 8], &links, &channels);
+    let inland = ["hills", "hills", "hills", "fens", "moors"];
+    story.counties = ["coast"; 20].into_iter().chain(inland).map(String::from).collect();
+    close(&mut story, 5, BOB);
+    story.at(10, Action::Kill((0..18).map(NodeId).collect()));
+    story.go(5, CAI, 23);
+    story.go(900, BOB, 24);
+    story.send(400, [CAI, BOB], 60);
+    story.send(1500, [CAI, BOB], 60);
+    story.settles_by(2 * HOUR_S);
+}

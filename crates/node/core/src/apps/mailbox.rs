@@ -16,7 +16,7 @@ use super::Apps;
 use super::search::{SEARCH_TIME, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Place, Role, Second, Stage};
-use crate::whereabouts::{Claimant, Directory, Whereabouts};
+use crate::whereabouts::{Claimant, Directory, Whereabouts, detours};
 
 /// A term is up to the bundle's age, within these limits. So nodes that disagree pass it ever less often.
 const TERMS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4 * 3600)];
@@ -38,6 +38,7 @@ impl Apps {
         if keeper == cx.me && (is_for_keeper || is_staying && claimants.len() == 1) {
             cx.custody.set_place(key, Place::Mailbox);
             cx.custody.note_wait(key, entry);
+            detours::share_with_refuge(cx, key, entry);
             return self.forward(cx, key, entry, &claimants);
         }
         // These steps can't repeat: a hint is used once, and nodes on an IP path agree.

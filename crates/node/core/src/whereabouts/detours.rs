@@ -149,6 +149,24 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
     sent > 0
 }
 
+/// For a bundle at its keeper. If a home and all its heirs are gone, the county may be in several remnants, and an
+/// evacuee's notes may have come to another than her mail. So each sends a spare of both to the refuge, once.
+pub fn share_with_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Key> {
+    let (home, refuge) = (entry.to.home, cx.routes.graph().plan().region.refuge_of(entry.to.home));
+    if refuge.is_empty() || home.is_abroad() || super::is_heir(cx, home) || entry.marks.has_detoured() {
+        return None;
+    }
+    let is_found = cx.directory.claimants(entry.to).any(|it| cx.routes.has_route(cx.now, it.at));
+    let gateway = refuge.into_iter().find(|&node| cx.routes.has_route(cx.now, node))?;
+    let bundle = cx.custody.bundle(cx.now, key).filter(|it| match entry.role {
+        Role::Note => super::crosses_borders(&it.envelope.sealed),
+        _ => !is_found && Call::of(&it.envelope).is_none(),
+    })?;
+    cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
+    let route = Route { trail: entry.trail.afresh(), ..Course::to(gateway, Stage::Open).onto(bundle.route) };
+    cx.take_in(Bundle { route, ..bundle })
+}
+
 /// False if there is no room for it.
 pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) -> bool {
     cx.custody.take_in(cx.now, spare(bundle, place), || true).is_some()
