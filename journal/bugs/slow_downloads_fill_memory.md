@@ -14,13 +14,18 @@
 
 ## A rare peak of 83 MiB
 
-The script later failed once in about 30 runs, with 83, 83, 45, 45, 45, 61 and then 53 MiB. Each of those is a whole number of videos, where three should be held. We could not make it fail again in about 20 runs, with a machine five times overloaded,
-slow syncs, a frozen node or apps that were killed again and again. Those peaked at 39 MiB. So we sampled the memory every millisecond, traced the allocator, and closed each way that we found for a video to stay uncounted.
+The script later failed once in about 30 runs, with 83, 83, 45, 45, 45, 61 and then 53 MiB. Each of those is a whole number of videos, where three should be held.
 
-| what stayed | how much | fix |
-| --- | --- | --- |
-| A file in the queue between the node and its connection. The driver's next report overwrote the node's own count, so the node could hand over two more | Two videos | The driver counts a file from the moment that it has it |
-| Freed videos. After the first is freed, glibc takes the rest from its heap, which was trimmed only every 10 s. An encoded video also has twice its length as capacity, and that half stays resident if it lay on freed pages | One or two videos at each delivery, and up to one for each that is held | Blocks of 2 MiB or more are always mapped apart |
-| The mirror's cache of the file that it last read, while a holder that never answers is owed it | One video, for good | It is dropped once no holder answers |
+**Cause.** After its restart the gateway sends every video to its second folder again, which on a busy disk takes a minute. Each piece was a slice of its whole file. When pieces were sent again, one turn's letters had those of several files, and so kept them all.
 
-Five videos of double length and the cache come to 84 MiB, but that is a fit and no proof. The test of the first row is `a_file_counts_before_its_connection_has_taken_it_up`.
+We first missed that. About 20 runs of 0.4.0, with slow syncs, a frozen node or killed apps, never passed 39 MiB, but that release made no second folder there. Those runs and the code gave the first three rows below.
+With those fixed, 30 runs all passed, at a steady 26 MiB. But their first minute still went up to 56, which led to the last row.
+
+| what stayed | fix |
+| --- | --- |
+| A file in the queue between the node and its connection. The driver's next report overwrote the node's own count, so by reading it could hand over two more | The driver counts a file from the moment that it has it |
+| Freed videos, in a heap that was trimmed only every 10 s | glibc always maps blocks of 2 MiB or more apart |
+| The mirror's last file, for as long as a holder never answered | It is dropped once no holder answers |
+| Every file of which a piece was in one turn's letters, and the last file while the next was read | A piece is a copy, and the last file goes first |
+
+Sampled every 2 ms for 75 s, on a machine with six times as much work as cores, the peak was 65 MiB twice without the last fix, and 42, 43 and 42 with it. That is the three videos for apps, and the two copies that reading one for the mirror makes.

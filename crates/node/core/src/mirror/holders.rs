@@ -222,8 +222,10 @@ impl<D: Disk> Table<Name> for View<'_, D> {
     }
 
     fn value(&mut self, (item, piece): Name) -> Option<Bytes> {
-        let record = match (Original::of(item).filter(|_| is_given(self.given, item))?, &self.file) {
-            (_, Some((last, record))) if *last == item && piece > 0 => record.clone(),
+        let original = Original::of(item).filter(|_| is_given(self.given, item))?;
+        self.file.take_if(|(last, _)| item.is_file() && (*last != item || piece == 0));
+        let record = match (original, &self.file) {
+            (_, Some((last, record))) if *last == item => record.clone(),
             (Original::Roster(id), _) => self.apps.deposits.record(id)?.into(),
             (Original::Call(edition), _) => {
                 self.custody.store_mut().get(self.apps.desks.record(edition)?.0).ok()?
@@ -238,6 +240,7 @@ impl<D: Disk> Table<Name> for View<'_, D> {
         if item.is_file() {
             *self.file = Some((item, record.clone()));
         }
-        record.chunks(PIECE_BYTES).nth(piece.into()).map(|piece| record.slice_ref(piece))
+        // A slice would keep its whole file in memory, and one turn's letters may have pieces of many.
+        record.chunks(PIECE_BYTES).nth(piece.into()).map(Bytes::copy_from_slice)
     }
 }
