@@ -22,6 +22,7 @@ page("ben", 1)
 ana = phone.js("import('./main.js').then(it => it.status().me.card)")
 app("ben", "add", ana, "--name", "Ana")
 app("ben", "agree", "Ana")
+assert until(lambda: send("ben", "Ana", "Do you need anything?"), 30)
 phone.open_chat()
 assert until(
     lambda: phone.js(
@@ -29,7 +30,6 @@ assert until(
     ),
     30,
 ), phone.words()
-assert until(lambda: send("ben", "Ana", "Do you need anything?"), 30)
 assert until(lambda: "Do you need anything?" in phone.words(), 30), phone.words()
 time.sleep(5)
 if not os.environ.get("CONTROL"):
