@@ -103,7 +103,34 @@ test("a text that needs the model waits at the gateway until the phone has it", 
   await until(async () => (await school())?.state === "delivered");
 });
 
-test("a text to a desk needs both to agree, unless there is an emergency", async () => {
+test("a walk-up phone makes a group, and says where it is with no position of its own", async () => {
+  const ana = await walkUp((await newPhone()).phone);
+  await ana.press("I’m safe");
+  await ana.isTold(/You have no contacts yet/);
+  await ana.press("Add a contact");
+  await ana.dialog.getByLabel("Their card").fill(county.benCard);
+  await ana.isTold(/Card found/);
+  const submit = (/** @type {string} */ name) => ana.press(name).then(() => ana.dialog.waitFor({ state: "detached" }));
+  await submit("Add");
+  await ana.press("Back to conversations");
+  await ana.press("New group");
+  await ana.dialog.getByLabel("Group’s name").fill("Mill Lane");
+  await ana.click(ana.dialog.getByLabel("Ben"));
+  await submit("Make the group");
+  await ana.press("Agree");
+  await ana.page.getByRole("button", { name: "Agree" }).waitFor({ state: "detached" });
+  await ana.press("Send a position");
+  await ana.click(ana.dialog.getByLabel("Type a position"));
+  await ana.dialog.getByLabel("Latitude and longitude").fill("the school");
+  await ana.press("Send");
+  await ana.isTold(/Type two numbers/);
+  await ana.dialog.getByLabel("Latitude and longitude").fill("18.5392° N, 72.335° W");
+  await submit("Send");
+  await ana.sees("18.53920, -72.33500", "Delivered");
+  assert.equal(Object((await county.list("ben", "Mill Lane")).at(-1)?.directions).link, "geo:18.5392,-72.335");
+});
+
+test("a text to a desk needs its sender to agree, unless there is an emergency", async () => {
   const ana = await walkUp((await newPhone()).phone);
   await ana.page.getByRole("searchbox").fill("Dispatch");
   await ana.openChat(DESK);
