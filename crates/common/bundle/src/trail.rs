@@ -13,7 +13,8 @@ pub struct Trail {
     pub is_overland: bool,
     /// The counties that could bring it no nearer to its target, in order. No later way passes through them.
     pub dead_ends: [Option<CountyCode>; 3],
-    /// Once it has crossed several: the least distance that it has been from its target, since the last two changed.
+    /// The least distance that it has been from its target, since the last two changed. A way to a border may pass a
+    /// node that is further off, and that must not choose a border which leads back.
     pub nearest: Option<NonZeroU32>,
 }
 
@@ -22,6 +23,16 @@ impl Trail {
 
     pub fn is_imported(self) -> bool {
         self.crossings > 0
+    }
+
+    /// Whether it is too short to be a loop.
+    pub fn is_short(self) -> bool {
+        self.crossings < 3
+    }
+
+    /// Without what is seldom worth its bits.
+    pub fn for_air(self) -> Self {
+        Self { nearest: self.nearest.filter(|_| !self.is_short()), ..self }
     }
 
     /// For a bundle that sets out again, or for another target.

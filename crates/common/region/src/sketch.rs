@@ -67,10 +67,14 @@ impl Sketch {
         }
         let is_gateway = |node| region.node(node).kind == NodeKind::Gateway;
         for channel in &region.channels {
-            // Two districts whose radios meet on a third's channel are no nearer than by way of that third.
-            let is_a_districts =
-                channel.range_km.is_none() && channel.members.iter().any(|&it| is_gateway(it));
+            let county = |node| region.guest(node).map(|guest| guest.name.county());
+            let gateways =
+                channel.members.iter().copied().filter(|&it| channel.range_km.is_none() && is_gateway(it));
+            let hosts = BTreeSet::from_iter(gateways.map(county));
             for (&a, &b) in channel.members.iter().flat_map(|a| channel.members.iter().map(move |b| (a, b))) {
+                // Two districts whose radios meet on a third's channel are no nearer than by way of that third, unless it is
+                // of another county than either, which mail may have to avoid.
+                let is_a_districts = hosts.contains(&county(a)) || hosts.contains(&county(b));
                 if (!is_a_districts || is_gateway(a) || is_gateway(b)) && region.in_range(channel, a, b) {
                     tie(a, b, Bond::Radio);
                 }

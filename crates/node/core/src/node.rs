@@ -261,7 +261,7 @@ impl<D: Disk> Node<D> {
         if now >= self.next_tidy {
             self.next_tidy = now + TIDY_EVERY;
             self.custody.shrink();
-            self.transit.shrink(now);
+            self.transit.shrink(now, &self.custody);
             self.apps.shrink();
         }
     }

@@ -1,5 +1,6 @@
 //! The course of a bundle whose target is abroad, or in a part of this county that only a neighbour may reach.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, Call, Instant, Route, Trail};
@@ -9,7 +10,8 @@ use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::transit::journey;
 use crate::whereabouts::crosses_borders;
 
 /// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
@@ -22,6 +24,8 @@ const LONGEST_URGENT_REST: Duration = Duration::from_secs(120);
 pub struct Ways {
     /// The bundles with no way left, and the ends of their rests.
     lost: FxHashMap<(Key, Fingerprint), Instant>,
+    /// Those that are queued for another guest than the usual one.
+    pinned: BTreeMap<(Key, u32), NodeId>,
     doubted_fiber: bool,
 }
 
@@ -43,11 +47,12 @@ impl Ways {
             self.lost.remove(&(key, entry.fingerprint));
             cx.custody.set_trail(key, exit.trail);
             // The router's queues know no trails, and may move a bundle to any exit that becomes the usual one.
-            return Ok(if exit.guest == usual.guest {
-                journey
-            } else {
-                Journey { target: exit.guest, ..journey }
-            });
+            if exit.guest == usual.guest {
+                self.pinned.remove(&(key, entry.fingerprint.0));
+                return Ok(journey);
+            }
+            self.pinned.insert((key, entry.fingerprint.0), exit.guest);
+            return Ok(Journey { target: exit.guest, ..journey });
         }
         let longest = if entry.marks.is_emergency() { LONGEST_URGENT_REST } else { RESTS[1] };
         let rest = (entry.age(cx.custody.clock.second(cx.now)) / 2).clamp(RESTS[0], longest);
@@ -89,8 +94,19 @@ impl Ways {
         Course::to(heir.unwrap_or(home), Stage::Open)
     }
 
-    /// When the fiber is back, the mail that waits here counts on it again.
+    /// After a change of routes. When the fiber is back, the mail that waits here counts on it again.
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.pinned.retain(|&(key, whose), &mut guest| {
+            let is_queued = |it: &Entry| it.fingerprint.0 == whose && matches!(it.place, Place::Leaving(_));
+            let Some(entry) = cx.custody.index.get(key).filter(is_queued) else { return false };
+            let journey = journey(cx, key, &entry);
+            let exit = cx.routes.exit(cx.now, journey, entry.trail);
+            let has_shortcut = exit.is_some_and(|exit| exit.is_by_ip && exit.guest != guest);
+            if has_shortcut {
+                cx.custody.requeue(key);
+            }
+            !has_shortcut
+        });
         if !std::mem::replace(&mut self.doubted_fiber, cx.routes.doubts_fiber()) || self.doubted_fiber {
             return;
         }
@@ -103,7 +119,9 @@ impl Ways {
         }
     }
 
-    pub fn shrink(&mut self, now: Instant) {
+    pub fn shrink<D>(&mut self, now: Instant, custody: &Custody<D>) {
+        let is_leaving = |it: Entry| matches!(it.place, Place::Leaving(_));
+        self.pinned.retain(|&(key, _), _| custody.index.get(key).is_some_and(is_leaving));
         self.lost.retain(|_, until| now < *until + RESTS[1]);
         self.lost.shrink_to(2 * self.lost.len());
     }

@@ -79,6 +79,9 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
             return None;
         };
         bundle.route.budget = budget;
+        if self.cx.routes.graph().is_metered(hop.from) {
+            bundle.route.trail = bundle.route.trail.for_air();
+        }
         Border::of(self.cx.routes.graph(), hop).inspect(|border| border.export(&mut bundle));
         Some(bundle)
     }

@@ -32,7 +32,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::apps::Apps;
 use crate::border::{Shares, Ways};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint};
+use crate::custody::{Custody, Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use crowding::Crowding;
@@ -138,10 +138,10 @@ impl Transit {
             .min()
     }
 
-    pub fn shrink(&mut self, now: Instant) {
+    pub fn shrink<D>(&mut self, now: Instant, custody: &Custody<D>) {
         self.refusals.shrink(now);
         self.passed.shrink(now);
-        self.ways.shrink(now);
+        self.ways.shrink(now, custody);
         self.standoffs.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
@@ -219,7 +219,10 @@ impl Transit {
             let is_metered = cx.routes.graph().is_metered(hop.from);
             let may_hedge = !is_metered || entry.age(cx.custody.clock.second(cx.now)) < HEDGING_AGE;
             let has_cause = lane.is_urgent() && may_hedge && cx.routes.is_suspect(hop)
-                || is_metered && cx.routes.reaches(target);
+                || is_metered && cx.routes.reaches(target)
+                || is_metered
+                    && target.is_abroad()
+                    && cx.routes.exit(cx.now, journey, entry.trail).is_some_and(|exit| exit.is_by_ip);
             let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop)
                 || !is_metered
                     && has_quicker_way(cx, journey, hop)

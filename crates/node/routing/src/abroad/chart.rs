@@ -12,6 +12,8 @@ pub const RADIO_HOP: u32 = 256;
 const CUT_FIBER: u32 = 256 * RADIO_HOP;
 /// For each step inside a target's county once that has proved to be in pieces, so that mail enters it close by.
 const BROKEN: u32 = 16 * RADIO_HOP;
+/// A county may have ways that its sketch lacks, and at worst has an heir. So any part of it is better than none.
+const UNCHARTED: u32 = 256 * CUT_FIBER;
 pub const NO_WAY: u32 = u32::MAX;
 
 /// A district's place in the chart.
@@ -98,6 +100,8 @@ impl Chart {
     pub fn distances(&self, target: District, trail: Trail) -> Vec<u32> {
         let (mut distances, mut open) =
             (vec![NO_WAY; self.ties.len()], BinaryHeap::from([Reverse((0, target))]));
+        let alike = (0..self.ties.len()).filter(|&it| self.county_of[it] == self.county_of[target]);
+        open.extend(alike.map(|district| Reverse((UNCHARTED, district))));
         while let Some(Reverse((distance, district))) = open.pop() {
             if distances[district] != NO_WAY {
                 continue;

@@ -32,9 +32,6 @@ const USUAL_HOP: Duration = Duration::from_millis(350);
 const USUAL_HOP_COST: u64 = 3_500_000;
 /// Guests whose costs are within this part of a hop share the mail, as their loads are not known.
 const TIE_PARTS: u64 = 4;
-/// A way to an exit may pass a node that is further from the target, and chooses again. That is rare, so only a bundle
-/// that has crossed so many borders spends bits on saying how near it has been.
-const UNWATCHED_CROSSINGS: u8 = 3;
 /// Each has a distance for every gate.
 const MOST_BEARINGS: usize = 1024;
 
@@ -56,7 +53,7 @@ pub struct Exit {
     /// The way to the guest. Its wait is for the whole journey.
     pub(crate) step: Step,
     /// Links should carry it all the way.
-    pub(crate) is_by_ip: bool,
+    pub is_by_ip: bool,
     /// It is not blocked, doubtful or refused, and passes no failing disk.
     is_open: bool,
 }
@@ -125,12 +122,17 @@ impl Choice<'_> {
         }
         let exit = self.best(target, trail);
         // After a sign of a cut, only fiber that is seen to cross the border speaks for the fiber beyond it.
-        let graph = &self.topology.graph;
+        let (graph, tree) = (&self.topology.graph, self.tree);
         let is_by_fiber = |exit: Exit| {
-            self.tree.way(graph, exit.guest).next().is_some_and(|last| {
-                graph.layout(last.from).is_fragile() && self.tree.cost(exit.guest) < Some(BLOCKED)
+            tree.way(graph, exit.guest).next().is_some_and(|last| {
+                graph.layout(last.from).is_fragile() && tree.cost(exit.guest) < Some(BLOCKED)
             })
         };
+        // The fiber may have come back. Only a short trail is overruled, or a county that is still cut would get it again.
+        if trail.is_overland && trail.is_short() {
+            let calm = self.best(target, Trail { is_overland: false, nearest: None, ..trail });
+            return calm.filter(|&calm| calm.is_by_ip && is_by_fiber(calm)).or(exit);
+        }
         if trail.is_overland || !self.topology.fiber.is_in_doubt() || exit.is_some_and(is_by_fiber) {
             return exit;
         }
@@ -153,19 +155,14 @@ impl Choice<'_> {
         let bearing = self.bearings.of(chart, chart.district_of(topology.me)?, district, trail);
         let nearest = trail.nearest.map_or(NO_WAY, NonZero::get).min(bearing.from_here);
         let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { nearest };
-        trail.nearest =
-            NonZero::new(limit).filter(|_| limit != NO_WAY && trail.crossings >= UNWATCHED_CROSSINGS);
+        trail.nearest = NonZero::new(limit).filter(|_| limit != NO_WAY);
         let gates = chart.gates.iter().zip(&approaches.gates).zip(&bearing.from_gates);
         let by_gates =
             gates.filter(|&(_, &distance)| distance < limit).filter_map(|((gate, approach), &distance)| {
                 let (cost, guests) = approach.as_ref()?;
                 // From a gateway too, the first hop by radio leads only to the edge of its district.
                 let first = if gate.is_outlying { RADIO_HOP / 8 * 9 } else { distance.min(RADIO_HOP) };
-                Some((
-                    *cost,
-                    distance.saturating_add(first),
-                    guests[(district + topology.me.index()) % guests.len()],
-                ))
+                Some((*cost, distance.saturating_add(first), guests[target.index() % guests.len()]))
             });
         let itself = topology
             .graph
