@@ -114,6 +114,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [bugs/](bugs): One file for each bug: who found it, its cause, its fix and its test
 - [first-load](first-load.md): Keeping a walk-up phone's first load under 1.5 MB
 - [setting-up](setting-up.md): Absent desks, antennas, and how many storms a verdict needs
+- [treaties](treaties.md): Why operators exchange only their signed plans, and what the lab found in counties
 - [checks/mirror](checks/mirror.md): What a model found when it tried to lose saved mail, and the record against each promise
 - [checks/log](checks/log.md): What a model found in restores and in upgraded conversations, and its rulings on the checkers
 - [checks/calls](checks/calls.md): How a model tore calls in two, and its rulings on the changed tests
