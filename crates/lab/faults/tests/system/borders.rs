@@ -115,3 +115,14 @@ fn texts_go_round_a_neighbours_node_whose_disk_has_failed() {
         assert!(count(&outcome, "held_for_failing_neighbour") < 100, "{:?}", outcome.summary.counts);
     }
 }
+
+#[test]
+#[should_panic(expected = "unshown is 1")]
+fn known_issue_mail_follows_a_resident_into_the_other_half_of_her_county() {
+    let links = [(1, 4, FIBER), (0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI)];
+    let mut story = story("aabbaa", [0, 1], &links, &[&[1, 2], &[3, 4]]);
+    story.sever(0);
+    story.go(100, BOB, 5);
+    story.send(200, [ANN, BOB], 60);
+    story.play(HOUR_S, &["unshown=0"]);
+}

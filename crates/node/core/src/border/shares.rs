@@ -22,7 +22,7 @@ const URGENT_PARTS: u32 = 4;
 const OVERHEAD_BYTES: u32 = 8;
 /// A clock may be this far ahead before anything is deferred.
 const BURST: Duration = Duration::from_secs(240);
-/// And this far before urgent mail is demoted, and before texts travel as bulk.
+/// And this far, for each of those links, before urgent mail is demoted, and before texts travel as bulk.
 const MOST_URGENT_LEAD: Duration = Duration::from_secs(3600);
 const MOST_TEXT_LEAD: Duration = Duration::from_secs(12 * 3600);
 
@@ -57,12 +57,17 @@ impl Shares {
     /// `None` if it needs no air here.
     pub fn stamp<D>(&self, cx: &mut Context<D>, border: Border, bundle: &mut Bundle) -> Option<Charge> {
         let toll = toll(cx, bundle)?;
+        let links = if cx.routes.graph().is_metered(border.hop.from) {
+            1
+        } else {
+            cx.routes.links_to(border.theirs).max(1)
+        };
         let clock = |lane: Lane| (border.theirs, if lane.is_urgent() { Lane::Emergency } else { lane });
         let lead = |lane| self.clocks.get(&clock(lane)).map_or(Duration::ZERO, |&clock| clock - cx.now);
-        if bundle.lane().is_urgent() && lead(bundle.lane()) > MOST_URGENT_LEAD {
+        if bundle.lane().is_urgent() && lead(bundle.lane()) > MOST_URGENT_LEAD * links {
             bundle.route.standing = Standing::Demoted;
         }
-        if bundle.lane() == Lane::Text && lead(Lane::Text) > MOST_TEXT_LEAD {
+        if bundle.lane() == Lane::Text && lead(Lane::Text) > MOST_TEXT_LEAD * links {
             bundle.route.standing = Standing::Excess;
         }
         let lead = lead(bundle.lane());
@@ -71,12 +76,7 @@ impl Shares {
         {
             bundle.route.deferral = Deferral::at_least(bundle.age + wait);
         }
-        let (graph, region) = (cx.routes.graph(), &cx.routes.graph().plan().region);
-        let theirs = region.guests().iter().filter(|guest| guest.name.county() == Some(border.theirs));
-        let links =
-            theirs.flat_map(|guest| graph.ports_of(guest.node)).filter(|&&port| !graph.is_metered(port));
-        let parts = if bundle.lane().is_urgent() { URGENT_PARTS } else { PARTS }
-            * if graph.is_metered(border.hop.from) { 1 } else { links.count() as u32 };
+        let parts = links * if bundle.lane().is_urgent() { URGENT_PARTS } else { PARTS };
         Some(Charge(clock(bundle.lane()), cx.now + lead + toll * parts))
     }
 

@@ -205,6 +205,16 @@ impl Router {
         self.topology.fiber.is_in_doubt()
     }
 
+    /// How many links to a neighbour are not known to be down.
+    pub fn links_to(&self, county: CountyCode) -> u32 {
+        let Topology { graph, links, .. } = &self.topology;
+        let guests = graph.plan.region.guests().iter().filter(|guest| guest.name.county() == Some(county));
+        let ports =
+            guests.flat_map(|guest| graph.ports_of(guest.node)).filter(|&&port| !graph.is_metered(port));
+        let hops = ports.flat_map(|&to| graph.neighbours(to).map(move |from| Hop { from, to }));
+        hops.filter(|&hop| links.state(hop) != Some(State::Down)).count() as u32
+    }
+
     /// The best that is known to join this county to each neighbour.
     pub fn borders(&self) -> BTreeMap<CountyCode, BorderState> {
         let (Topology { graph, links, .. }, mut borders) = (&self.topology, BTreeMap::new());
