@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
-use harbor_region::{IslandId, NodeId, Plan, Window};
+use harbor_region::{IslandId, Medium, NodeId, Plan, Window};
 
 use crate::abroad::Chart;
 use crate::backbone;
@@ -58,6 +58,8 @@ pub(crate) struct Layout {
     pub crowds: Vec<Vec<f32>>,
     /// Its sets of twins that lead to other segments.
     pub onward: Vec<usize>,
+    /// A member's island has a satellite link that is always open, which draws the mail of all the land around.
+    pub is_funnel: bool,
 }
 
 /// It is costly to make, so nodes in one process share one.
@@ -159,6 +161,7 @@ impl Graph {
         graph.size_limits.sort_unstable();
         graph.size_limits.dedup();
         graph.find_twins();
+        graph.find_funnels();
         let [with_fiber, with_more] = [true, false].map(|is_fragile| {
             let segments = graph.segments.iter().filter(|it| it.is_fragile() == is_fragile);
             BTreeSet::from_iter(
@@ -199,11 +202,23 @@ impl Graph {
             border_pairs,
             crowds,
             onward: Vec::new(),
+            is_funnel: false,
         };
         self.has_windows |= layout.window().is_some();
         self.links_s_per_byte += if layout.has_budget() { 0.0 } else { layout.spec.bytes_per_s.recip() };
         self.fragile_ports += if layout.is_fragile() { layout.ports.len() } else { 0 };
         self.segments.push(layout);
+    }
+
+    fn find_funnels(&mut self) {
+        let links =
+            self.plan.region.links.iter().filter(|it| it.medium == Medium::Satellite && it.window.is_none());
+        let islands =
+            BTreeSet::from_iter(links.flat_map(|it| [it.a, it.b]).map(|end| self.plan.island_of(end)));
+        for layout in &mut self.segments {
+            layout.is_funnel =
+                layout.spec.members.iter().any(|&it| islands.contains(&self.plan.island_of(it)));
+        }
     }
 
     fn find_twins(&mut self) {

@@ -31,6 +31,8 @@ const COMPLAINT_PRICE: f64 = 0.2;
 const SUSPECT_PRICE: f64 = 0.6;
 /// The factor by which a twin must be cheaper to send to a node in place of that node's own twin.
 const SCATTER_FACTOR: f64 = 3.0;
+/// A price shows only the work that has come, and far more is on its way to a satellite's channel than to any other.
+const FUNNEL_FACTOR: f64 = 3.0;
 /// A channel of no more modems than this runs out of duty long before it runs out of time.
 const TRUNK_MODEMS: usize = 6;
 
@@ -62,7 +64,10 @@ impl Search<'_> {
         if label.cost >= entered {
             return;
         }
-        let quote = self.load(from).unwrap_or_default().quote(&layout.spec, self.class.tier, shared_s);
+        let mut quote = self.load(from).unwrap_or_default().quote(&layout.spec, self.class.tier, shared_s);
+        if layout.is_funnel && !is_urgent && self.class.terms == Terms::Priced {
+            quote.price *= FUNNEL_FACTOR;
+        }
         let hop_s = layout.spec.delay.as_secs_f64() + self.sending_s(layout);
         let scarcity = scarcity(layout, is_urgent);
         let cost_of = |price: f64| (1e6 * hop_s * scarcity * price).min(DEAREST) as u64;
