@@ -4,8 +4,11 @@ use std::cell::OnceCell;
 
 use harbor_region::NodeId;
 
-use crate::graph::{Graph, Hop};
+use crate::graph::{Graph, Hop, PortId};
 use crate::links::{Links, State};
+
+/// So many nodes are tried for a way round a link that has gone down, before the whole reach is worked out afresh.
+const NEIGHBOURHOOD: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Extent {
@@ -17,7 +20,6 @@ pub(crate) enum Extent {
 
 pub(crate) struct Reach {
     extent: Extent,
-    /// Worked out afresh once a link within it has gone down. One that comes up only adds to it.
     nodes: OnceCell<Nodes>,
 }
 
@@ -46,20 +48,57 @@ impl Reach {
         let Some(nodes) = self.nodes.get_mut() else { return };
         let (ways, ends) = ([hop, hop.reversed()], [hop.from, hop.to].map(|port| graph.port(port).node));
         let Some(near) = ends.into_iter().find(|end| nodes.is_reached[end.index()]) else { return };
-        if nodes.has_foreign
-            || ways
-                .iter()
-                .any(|&it| links.state(it) == Some(State::Foreign) || was_live && !links.is_live(it))
-        {
+        if nodes.has_foreign || ways.iter().any(|&it| links.state(it) == Some(State::Foreign)) {
             self.nodes.take();
-        } else {
+        } else if !was_live {
             nodes.is_reached[near.index()] = false;
             nodes.flood(graph, links, self.extent, [me, near]);
+        } else if !links.is_live(hop) && ends.iter().all(|end| nodes.is_reached[end.index()]) {
+            let [a, b] = ends;
+            let mut parts =
+                [[a, b], [b, a]].into_iter().filter_map(|ends| parted(graph, links, self.extent, ends));
+            match parts.next().filter(|part| !part.contains(&me)) {
+                Some(part) => nodes.remove(graph, me, &part),
+                None => _ = self.nodes.take(),
+            }
         }
     }
 }
 
+/// The live hops from a node that count for this extent, with the node at the end of each.
+fn onward(graph: &Graph, links: &Links, extent: Extent, node: NodeId) -> impl Iterator<Item = (Hop, NodeId)> {
+    let counts = move |&port: &PortId| {
+        !graph.is_metered(port) && (extent != Extent::Lasting || graph.layout(port).window().is_none())
+    };
+    let ports = graph.ports_of(node).iter().copied().filter(counts);
+    let hops = ports.flat_map(|from| graph.neighbours(from).map(move |to| Hop { from, to }));
+    hops.filter(|&hop| links.is_live(hop) && !graph.crosses_border(hop))
+        .map(|hop| (hop, graph.port(hop.to).node))
+}
+
+/// The nodes that are left with one end of a link that has gone down, or none if it still reaches the other. `None` if
+/// its neighbourhood doesn't show which.
+fn parted(graph: &Graph, links: &Links, extent: Extent, [end, other]: [NodeId; 2]) -> Option<Vec<NodeId>> {
+    let mut part = vec![end];
+    for place in 0..NEIGHBOURHOOD {
+        let Some(&node) = part.get(place) else { return Some(part) };
+        for (_, next) in onward(graph, links, extent, node) {
+            if next == other {
+                return Some(Vec::new());
+            }
+            part.extend((!part.contains(&next)).then_some(next));
+        }
+    }
+    None
+}
+
 impl Nodes {
+    fn remove(&mut self, graph: &Graph, me: NodeId, part: &[NodeId]) {
+        part.iter().for_each(|node| self.is_reached[node.index()] = false);
+        let mut reached = graph.plan.region.node_ids().filter(|node| self.is_reached[node.index()]);
+        self.leaves_island = reached.any(|node| graph.plan.island_of(node) != graph.plan.island_of(me));
+    }
+
     fn flood(&mut self, graph: &Graph, links: &Links, extent: Extent, [me, start]: [NodeId; 2]) {
         let (mut open, mut ends) = (vec![start], Vec::new());
         let mut mark = |node: NodeId| {
@@ -70,15 +109,13 @@ impl Nodes {
             if !mark(node) {
                 continue;
             }
-            let ports = graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port));
-            let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
-            for hop in hops.filter(|&hop| links.is_live(hop) && !graph.crosses_border(hop)) {
+            for (hop, next) in onward(graph, links, extent, node) {
                 let is_foreign = links.state(hop) == Some(State::Foreign);
                 self.has_foreign |= is_foreign;
                 match extent {
-                    Extent::Lasting if is_foreign || graph.layout(hop.from).window().is_some() => {}
-                    Extent::UpToForeignEnds if is_foreign => ends.push(graph.port(hop.to).node),
-                    _ => open.push(graph.port(hop.to).node),
+                    Extent::Lasting if is_foreign => {}
+                    Extent::UpToForeignEnds if is_foreign => ends.push(next),
+                    _ => open.push(next),
                 }
             }
         }

@@ -93,3 +93,36 @@ fn a_distant_channel_is_passed_by_whichever_twin_works() {
     assert_eq!(unplug(&mut net, OUTPOST), [None, Some(10)]);
     assert_eq!(unplug(&mut net, BRIDGES[1]), [None, None]);
 }
+
+#[test]
+fn the_reach_follows_each_link_that_goes_or_comes() {
+    let mut net = coast();
+    for turn in 0..60 {
+        let id = turn * 37 % 40 * 3;
+        net.set(id, !net.up[id]);
+        net.run(3.0);
+        let (drops, trunks) = net.up.split_at(DISTRICTS.into());
+        for (from, to) in (0..DISTRICTS).flat_map(|from| (0..DISTRICTS).map(move |to| (from, to))) {
+            let is_joined =
+                drops[usize::from(to)] && !trunks[from.min(to).into()..from.max(to).into()].contains(&false);
+            let router = &net.routers[usize::from(node(from, RELAY))];
+            assert_eq!(
+                router.reaches(NodeId::numbered(node(to, GATEWAY))),
+                is_joined,
+                "{turn}: {from} to {to}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_text_takes_a_satellite_only_to_save_much_air_and_an_emergency_to_save_any() {
+    let channels = (0..14).map(|it| channel(&[it, it + 1])).collect();
+    let mut net =
+        Net::with_channels(vec![link(0, 15, Medium::Satellite), link(14, 15, Medium::Satellite)], channels);
+    let mut takes_it = |target, lane| net.walk(1, target, lane).contains(&15);
+    assert_eq!(
+        [takes_it(9, Lane::Emergency), takes_it(9, Lane::Text), takes_it(13, Lane::Text)],
+        [true, false, true]
+    );
+}
