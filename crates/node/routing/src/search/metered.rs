@@ -33,6 +33,8 @@ const SUSPECT_PRICE: f64 = 0.6;
 const SCATTER_FACTOR: f64 = 3.0;
 /// A price shows only the work that has come, and far more is on its way to a satellite's channel than to any other.
 const FUNNEL_FACTOR: f64 = 3.0;
+/// In a wave of emergencies, that makes its hops about this much slower.
+const URGENT_FUNNEL_PRICE: f64 = 0.7;
 /// A channel of no more modems than this runs out of duty long before it runs out of time.
 const TRUNK_MODEMS: usize = 6;
 
@@ -65,8 +67,9 @@ impl Search<'_> {
             return;
         }
         let mut quote = self.load(from).unwrap_or_default().quote(&layout.spec, self.class.tier, shared_s);
-        if layout.is_funnel && !is_urgent && self.class.terms == Terms::Priced {
-            quote.price *= FUNNEL_FACTOR;
+        if layout.is_funnel && self.class.terms == Terms::Priced {
+            quote.price =
+                if is_urgent { quote.price + URGENT_FUNNEL_PRICE } else { quote.price * FUNNEL_FACTOR };
         }
         let hop_s = layout.spec.delay.as_secs_f64() + self.sending_s(layout);
         let scarcity = scarcity(layout, is_urgent);

@@ -116,7 +116,7 @@ fn the_reach_follows_each_link_that_goes_or_comes() {
 }
 
 #[test]
-fn a_text_takes_a_satellite_only_to_save_much_air_and_an_emergency_to_save_any() {
+fn a_text_takes_a_satellite_only_to_save_much_air_and_an_emergency_to_save_less() {
     let channels = (0..14).map(|it| channel(&[it, it + 1])).collect();
     let mut net =
         Net::with_channels(vec![link(0, 15, Medium::Satellite), link(14, 15, Medium::Satellite)], channels);
