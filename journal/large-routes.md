@@ -1,0 +1,86 @@
+# Routes and news in a large region
+
+## The problem
+
+A study of 0.4.0 at 5,000 nodes found that route search took 81% of the simulator's time after a burst. News of fiber took a tenth of the air, and satellites made texts slower.
+
+All runs here are single ones on `grid` and `sx1262`, with seed 601 unless another is given. The machine had a load of 100 to 200, so stories were thinned, and CPU times are rough.
+
+## The search
+
+| design | verdict |
+| --- | --- |
+| A coarse table for distant targets, beside an exact one for near ones | Not built. Two views can disagree, and each cost would be written twice |
+| A* with distances from the plan | Not built. Loaded prices are tens of times the plan's, so the bound would prune nothing |
+| **One search that stops and resumes, passes distant channels whole, and gathers distant news** | Built. It takes in the study's trial `NEAR`, and makes `LINKS_ONLY` needless |
+
+| `storm` to second 420, 1,000 nodes, a twentieth of the texts | CPU, s | all news, kB | emergency p99, s | bundles out of hops |
+| --- | --- | --- | --- | --- |
+| Before | 173 | 308 | 6.8 | 67 |
+| The search alone | 154 | 310 | 6.1 | 134 |
+| And paced news | 156 | 123 | 6.1 | 136 |
+
+The search's three parts were not measured apart, and the first row is a few unrelated commits older. Twice as many bundles ran out of hops, which was not traced.
+
+With 5,000 nodes and only its emergencies, `storm` played to its end in 518 s of CPU and 1.9 GiB, with every promise held. The search's own functions had 5% of the samples, and all of routing's 19%. That leaves out the tables' library code.
+While the fiber returned, the search and all that it calls had 25%.
+
+A wrong guess: it seemed enough that a link which comes up only adds to a node's reach. In `front` at 5,000 nodes, 62% of a sample then went to working the reach out afresh at each cut. A node now looks among 64 nodes for a way round, and the reach was under 8% of the next sample.
+
+A search for a distant target still visits every nearer district, so a gateway's work has not stopped growing with the region.
+
+## News of fiber
+
+The study's trial told of fiber only within 12 km. We ruled that out by reasoning. A target that only fiber reaches would always have a doubtful link just beyond the horizon, and its mail would wander for ever. To count such links as gone would strand mail that has a way.
+
+So every fact still reaches everyone, but distant ones share 0.5% of a channel. With the first 300 bytes and a last frame, that is at most about 1% of a cut's first 300 s where all hear all. A channel's own few links come on top.
+All news together, with loads and health, averaged 2.0% of a channel in the run above, and 2.4% at 5,000 nodes. The summary has no figure for each channel or kind.
+
+Slow facts would break the word that a gateway's fiber has survived, which relied on all cuts being known. Mail would go to and fro between that gateway and its radio neighbours. So the gateway says which islands it reaches, as run lengths.
+In `front` at 1,000 nodes, to second 1,500 and with a twentieth of the texts, both changes took news from 692 to 258 kB. The p99 of emergencies between districts went from 3.4 to 3.2 s. At 5,000 nodes it was too slow to play.
+
+## Satellites and texts
+
+A price shows the work that has come to a channel. Far more is on its way to a terminal's, and a text's budget of hops has by then committed it.
+To try ideas at full load, [a fluid model](../experiments/routing) played the real routers on the burst of `storm-long`, with 1,000 nodes and four terminals.
+
+| a terminal's channel | texts' p50, s | p99, s |
+| --- | --- | --- |
+| With no satellites | 3,272 | 5,290 |
+| As any other | 2,761 | 7,912 |
+| With 8 hops to spare | 2,827 | 6,699 |
+| With those, and 400 s of imagined work | 2,929 | 7,492 |
+| 2 hops dearer | 2,773 | 7,693 |
+| 1.5, 2 or 5 times its price | 2,779, 2,797, 2,965 | 6,539, 5,104, 5,107 |
+| **3 times its price** | 2,821 | 4,881 |
+
+The simulator could afford only a quarter of the burst's texts between districts. This is seed 7401:
+
+| | texts' p50, s | p99, s | first texts' p99, s |
+| --- | --- | --- | --- |
+| No satellites | 651 | 1,573 | 1,015 |
+| As any other channel | 557 | 1,513 | 1,038 |
+| 3 times its price | 602 | 1,538 | 951 |
+
+So on this seed and load satellites did no harm to begin with, and the factor costs the median 8%. The model overstates the harm: at a quarter of the load it gives a p99 of 4,065 s with no factor, where the study measured 1,378.
+Neither the simulator at full load nor the model at 5,000 nodes was played to its end, so the best factor there is not known.
+
+## Emergencies
+
+These are the emergencies of `storm` alone, at 5,000 nodes. Later changes to the radio are not in them.
+
+| | p99, s | target |
+| --- | --- | --- |
+| No satellites | 13.1 | 9 |
+| Satellites | 6.1 | 4 |
+| And a terminal's channel 0.7 of a hop dearer | 5.3 | 4 |
+
+At 1,000 nodes that price showed no gain: 4.7 s against 4.4.
+
+The time of a hop bounds both misses. With no satellites, 4.6% of emergencies between districts must cross 14 channels or more, and their median is 9.4 s. The study's oracle of all loads gave only 10.9 s.
+With satellites, about two fifths of those over 4 s end in eight districts, each of which gets 1.5 to 1.9 emergencies a second. Even ways of two hops have a p99 of 3.8 s.
+
+## A flap
+
+With 150,000 evacuees, [the flap's test](crowds.md) carries 716,320 B for a shelter's link, against 714,827 with none. For a link that parts the region it is 2,785,100 against 2,792,984.
+So evacuees add under 2 kB. The rest is two minutes of all that 94 links carry, mostly health and routes, and it grows with the region.
