@@ -28,4 +28,4 @@ With those fixed, 30 runs all passed, at a steady 26 MiB. But their first minute
 | The mirror's last file, for as long as a holder never answered | It is dropped once no holder answers |
 | Every file of which a piece was in one turn's letters, and the last file while the next was read | A piece is a copy, and the last file goes first |
 
-Sampled every 2 ms for 75 s, on a machine with six times as much work as cores, the peak was 65 MiB twice without the last fix, and 42, 43 and 42 with it. That is the three videos for apps, and the two copies that reading one for the mirror makes.
+Sampled every 2 ms for 75 s, on a machine with six times as much work as cores, the peak was 64 or 65 MiB in four runs without the last fix, and 42 or 43 in six with it. That is the three videos for apps, and the two copies that reading one for the mirror makes.

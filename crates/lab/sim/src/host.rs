@@ -268,6 +268,10 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.slices > MOST_SLICES)
     }
 
+    pub(crate) fn own_status(&self, now: Instant) -> Option<Status> {
+        self.process.as_ref().map(|process| process.node.own_status(process.clock(now)))
+    }
+
     pub(crate) fn status(&self, now: Instant) -> Option<Status> {
         self.process.as_ref().map(|process| process.node.status(process.clock(now)))
     }

@@ -34,7 +34,7 @@ pub trait Tap {
     /// Comes a few hundred times in a run, each time after `status` for every running node.
     fn progress(&mut self, progress: Progress) {}
 
-    /// Comes for each sample of the backlog, and at the end of each of a node's lives.
+    /// Comes for each sample of the backlog, and at the end of each of a node's lives. Only then does it have others' health.
     fn status(&mut self, at: Duration, node: NodeId, status: &Status) {}
 
     /// A node has written these bytes to a connection.

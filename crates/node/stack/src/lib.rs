@@ -260,7 +260,7 @@ impl<D: Disk> Stack<D> {
     }
 
     /// Without the health of others, which takes a walk over the whole region.
-    fn own_status(&self, now: Instant) -> Status {
+    pub fn own_status(&self, now: Instant) -> Status {
         let (mut node, mut radio) = (self.node.status(), self.radio.stats(now));
         let bulletins = self.bulletins.spread.borrow().stats(now);
         bulletins::account(&bulletins, &mut radio.air_bytes);

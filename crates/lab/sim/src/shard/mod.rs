@@ -136,7 +136,7 @@ impl Shard {
 
     pub fn sample(&mut self, now: Instant, _: &mut dyn Tap) {
         let hosts = self.nodes().into_iter().zip(&self.hosts.items);
-        self.out.statuses.extend(hosts.filter_map(|(node, host)| Some((node, host.status(now)?))));
+        self.out.statuses.extend(hosts.filter_map(|(node, host)| Some((node, host.own_status(now)?))));
     }
 
     pub fn stop(&mut self, now: Instant, tap: &mut dyn Tap) {
