@@ -97,6 +97,7 @@ Each file records one design decision: the problem, the options that were tried 
 ## Testing and measuring
 
 - [simulator](simulator.md): Playing the real code in virtual time
+- [parallel-simulator](parallel-simulator.md): Shards on many cores, and apps on many machines
 - [emulator](emulator.md): Playing a scenario on real processes
 - [late-seeds](late-seeds.md): What made the slowest fault seeds take a day
 - [fault-simulator](fault-simulator.md): Random disasters, and what they found
