@@ -59,7 +59,10 @@ for (const [column, locale] of LANGUAGES.entries()) {
       for (const who of ["Ben", "Cai"]) {
         const { item, claimed_name } = await gets(who, "check_in");
         assert.deepEqual([item.needs_supplies, item.people, claimed_name], [false, 3, "Ana"]);
+        // On a busy machine, a script may end before its receipt has left.
+        const app = await cove.startApp(who);
         await row(who, t("No word yet"), t("Delivered")).waitFor();
+        await app.stop();
       }
     });
 
