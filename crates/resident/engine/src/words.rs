@@ -118,11 +118,6 @@ fn fold(text: &str) -> String {
         .collect()
 }
 
-/// A name that another app has given, as one line.
-pub fn tidied(name: &str) -> String {
-    name.replace(char::is_control, " ").trim().to_owned()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -73,13 +73,16 @@ impl Store {
         for (member, standing) in members.chain(group.former.iter().map(|it| (it, Standing::Unlisted))) {
             let sql = "INSERT INTO member VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE
                 SET home = ?3, name = iif(?4 = '', name, ?4), is_walk_up = ?5, standing = ?7";
-            let (who, name) = (hex::encode(member.card.key.0), crate::words::tidied(&member.name));
+            let (who, name) = (hex::encode(member.card.key.0), crate::words::without_padding(&member.name));
             let is_me = member.card.key == group.me;
             self.run(sql, (&key, who, member.card.home.0, name, member.is_walk_up, is_me, Spelt(standing)))?;
         }
         let sql =
             "UPDATE contact SET given_name = nullif(?, ''), is_joined = ?, is_from_backup = ? WHERE key = ?";
-        self.run(sql, (crate::words::tidied(&group.name), group.is_joined, group.is_from_backup, key))
+        self.run(
+            sql,
+            (crate::words::without_padding(&group.name), group.is_joined, group.is_from_backup, key),
+        )
     }
 
     fn tell_of_changes(
@@ -95,7 +98,7 @@ impl Store {
         let mut stored = StoredChange { by: by.map(|key| hex::encode(key.0)), ..StoredChange::default() };
         for change in changes {
             match change {
-                GroupChange::Named(name) => stored.name = Some(crate::words::tidied(name)),
+                GroupChange::Named(name) => stored.name = Some(crate::words::without_padding(name)),
                 GroupChange::Added(key) => stored.added.push(hex::encode(key.0)),
                 GroupChange::Removed(key) => stored.removed.push(hex::encode(key.0)),
             }
