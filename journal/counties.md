@@ -39,6 +39,13 @@ One virtual node for a county can't say which of a hub's terminals is near the t
 | One region, only the 962 that would cross a border | 1.54 | 3.79 | 6.38 |
 | Twelve counties, the same | 1.59 | 4.38 | 7.48 |
 
+`storm` with 250 nodes, 1,500 residents and three counties, seed 7402, in one run each. Every promise held. On `shore` the counties are a patchwork, and 1,012 spares went round through a neighbour.
+
+| texts by radio, s | one region, p50 and p99 | three counties | unsettled at the end |
+| --- | --- | --- | --- |
+| `shore` | 59 and 285 | 58 and 316 | 0 in both |
+| `mesh` | 189 and 439 | 230 and 462 | 36, and 109 with counties |
+
 ## What failed
 
 | found by | what was wrong | cure |
