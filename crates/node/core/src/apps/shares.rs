@@ -34,6 +34,9 @@ const LIGHT_BYTES: f64 = 2048.0;
 const FIRST_TEXTS: Meter = Meter { burst: 65_536.0, per_s: 12.0, limit_s: 0.0 };
 /// A longer text is never a first one. This has room for an introduction and a few sentences.
 const FIRST_TEXT_BYTES: f64 = 320.0;
+/// A check-in with no words is no longer. Its copies share one first text's bytes, if they come so close together.
+const CHECK_IN_BYTES: u64 = 32;
+const COPIES_WITHIN: Duration = Duration::from_secs(2);
 /// A text is a first one if its sender has sent none by air for this long.
 const TEXT_MEMORY: Duration = Duration::from_secs(3600);
 
@@ -94,6 +97,9 @@ struct Account {
     bytes: [Instant; 3],
     /// In whole seconds, which keeps the table small.
     has_texted_until_s: u32,
+    /// What its latest first text has left of `FIRST_TEXT_BYTES`, and the hint of its latest reader.
+    first_bytes_left: u16,
+    last_reader: u16,
     calls: Instant,
     /// Of emergencies that were written long before they came here.
     old_calls: Instant,
@@ -102,7 +108,7 @@ struct Account {
     /// Each emergency that a resident is handed earns one reply and one urgent receipt.
     replies: u16,
     receipts: u16,
-    earned_until: Instant,
+    earned_until_s: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -139,10 +145,12 @@ pub struct Ledger {
     pools: Pools,
 }
 
-impl Account {
-    fn has_texted_until(&self) -> Instant {
-        Instant::ZERO + Duration::from_secs(self.has_texted_until_s.into())
-    }
+fn second_of(at: Instant) -> u32 {
+    (at - Instant::ZERO).as_secs() as u32
+}
+
+fn at_second(second: u32) -> Instant {
+    Instant::ZERO + Duration::from_secs(second.into())
 }
 
 impl Meter {
@@ -223,14 +231,23 @@ impl Ledger {
     }
 
     /// Whether a text for the air, which has been charged, goes as its sender's first.
-    pub fn take_first_turn(&mut self, sealed_bytes: u64) -> bool {
+    pub fn take_first_turn(&mut self, sealed_bytes: u64, reader: u16) -> bool {
         let cost = sealed_bytes as f64 + OVERHEAD_BYTES;
-        let until = self.account.has_texted_until();
-        self.account.has_texted_until_s = (self.now + TEXT_MEMORY - Instant::ZERO).as_secs() as u32;
-        until <= self.now
-            && !self.is_untracked
-            && cost <= FIRST_TEXT_BYTES
-            && FIRST_TEXTS.for_crowd(self.crowd).charge(self.now, &mut self.pools.first_texts, cost).is_some()
+        let until = at_second(self.account.has_texted_until_s);
+        self.account.has_texted_until_s = second_of(self.now + TEXT_MEMORY);
+        let is_copy = std::mem::replace(&mut self.account.last_reader, reader) != reader
+            && sealed_bytes <= CHECK_IN_BYTES
+            && self.now + TEXT_MEMORY < until + COPIES_WITHIN;
+        let left = if is_copy { self.account.first_bytes_left.into() } else { 0.0 };
+        let room = if until <= self.now { FIRST_TEXT_BYTES } else { left };
+        let is_first = !self.is_untracked
+            && cost <= room
+            && FIRST_TEXTS
+                .for_crowd(self.crowd)
+                .charge(self.now, &mut self.pools.first_texts, cost)
+                .is_some();
+        self.account.first_bytes_left = if is_first { (room - cost) as u16 } else { 0 };
+        is_first
     }
 
     /// The claim on room of the bundle that has been charged.
@@ -346,10 +363,10 @@ impl Shares {
             self.next_pruning = ledger.now + PRUNE_EVERY;
             let clocks = |it: &Account| {
                 it.bytes.into_iter().chain([
-                    it.has_texted_until(),
+                    at_second(it.has_texted_until_s),
                     it.old_calls,
                     it.has_called_until,
-                    it.earned_until,
+                    at_second(it.earned_until_s),
                 ])
             };
             self.accounts.retain(|_, account| clocks(account).any(|clock| clock > ledger.now));
@@ -360,8 +377,9 @@ impl Shares {
     /// The resident has been handed an emergency from another node.
     pub fn credit(&mut self, now: Instant, resident: Sender) {
         let mut ledger = self.ledger(now, resident, false, false);
-        let Account { replies, receipts, earned_until, .. } = &mut ledger.account;
-        let kept = u16::from(now < std::mem::replace(earned_until, now + CALL_MEMORY));
+        let Account { replies, receipts, earned_until_s, .. } = &mut ledger.account;
+        let kept =
+            u16::from(now < at_second(std::mem::replace(earned_until_s, second_of(now + CALL_MEMORY))));
         [replies, receipts].into_iter().for_each(|earned| *earned = (*earned * kept).saturating_add(1));
         self.commit(&ledger);
     }
@@ -417,7 +435,7 @@ mod tests {
                 (START + Duration::from_millis(50 * text), Sender((text % keys).to_be_bytes()));
             let mut ledger = Ledger { crowd: keys as usize, ..shares.ledger(now, sender, false, true) };
             if ledger.charge(Kind::Normal, 88).0 == Standing::Fresh {
-                bytes = [bytes[0] + 100 * u64::from(ledger.take_first_turn(88)), bytes[1] + 100];
+                bytes = [bytes[0] + 100 * u64::from(ledger.take_first_turn(88, 0)), bytes[1] + 100];
             }
             shares.commit(&ledger);
         }
@@ -436,12 +454,28 @@ mod tests {
         let mut shares = Shares::default();
         let mut is_first = |key: u64, is_long_known| {
             let mut ledger = shares.ledger(START, Sender(key.to_be_bytes()), is_long_known, true);
-            let is_first = ledger.take_first_turn(88);
+            let is_first = ledger.take_first_turn(88, 0);
             shares.commit(&ledger);
             is_first
         };
         assert_eq!((0..5000).filter(|&key| is_first(key, false)).count(), 655);
         assert_eq!([(); 2].map(|()| is_first(5000, true)), [true, false]);
+    }
+
+    #[test]
+    fn the_copies_of_a_check_in_are_one_first_text_and_have_no_more_than_its_bytes() {
+        let firsts = |gap_s: u16, sealed_bytes, readers: u16| {
+            let mut shares = Shares::default();
+            let is_first = |&copy: &u16| {
+                let now = START + Duration::from_secs((gap_s * copy).into());
+                let mut ledger = shares.ledger(now, Sender([1; 8]), true, true);
+                let is_first = ledger.take_first_turn(sealed_bytes, copy % readers);
+                shares.commit(&ledger);
+                is_first
+            };
+            (0..30).filter(is_first).count()
+        };
+        assert_eq!([firsts(0, 23, 30), firsts(5, 23, 30), firsts(0, 60, 30), firsts(0, 23, 1)], [9, 1, 1, 1]);
     }
 
     #[test]
