@@ -129,7 +129,9 @@ impl Replica {
         }
         peer.failures = 0;
         let is_a_persons = is_first_hand || word == Word::Post;
-        peer.told.take_if(|(_, at)| is_a_persons && now - *at >= RETELL);
+        // Whoever invites us has heeded nothing that we said before.
+        let is_invited = matches!(word, Word::Invitation { .. });
+        peer.told.take_if(|(_, at)| is_invited || is_a_persons && now - *at >= RETELL);
         let are_members = list.has(&me) && list.has(&from);
         match &word {
             Word::Absent(turn) => peer.owed.list |= are_members && *turn < list.turn_of(&from),
