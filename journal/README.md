@@ -131,3 +131,4 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
+- [groups](groups.md): Why a group is a copy for each member, how its lists come to agree, and check-ins across the radios
