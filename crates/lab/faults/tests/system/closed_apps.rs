@@ -189,3 +189,14 @@ fn a_text_gets_a_last_copy_though_nobody_is_left_to_tell_of_its_loss() {
         assert!(shown_s < 72 * HOUR_S + 60, "wiped at {at_s} s");
     }
 }
+
+#[test]
+#[should_panic(expected = "the text waits for a probe")]
+fn known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again() {
+    for at_s in [3, 5, 7].map(|hour| hour * HOUR_S) {
+        let shown_s =
+            shown_beyond_a_relay_s(|story| restart(story, at_s, &[1, 2], StartDisk::Empty), at_s + 60);
+        assert!(shown_s < u64::MAX, "the text is lost");
+        assert!(shown_s < at_s + HOUR_S, "the text waits for a probe");
+    }
+}
