@@ -54,15 +54,17 @@ To try ideas at full load, [a fluid model](../experiments/routing) played the re
 | 1.5, 2 or 5 times its price | 2,779, 2,797, 2,965 | 6,539, 5,104, 5,107 |
 | **3 times its price** | 2,821 | 4,881 |
 
-The simulator could afford only a quarter of the burst's texts between districts. This is seed 7401:
+The simulator could afford only a quarter of the burst's texts between districts.
 
 | | texts' p50, s | p99, s | first texts' p99, s |
 | --- | --- | --- | --- |
-| No satellites | 651 | 1,573 | 1,015 |
+| Seed 601, as any other channel | 540 | 1,413 | 972 |
+| 3 times its price | 592 | 1,207 | 852 |
+| Seed 7401, no satellites | 651 | 1,573 | 1,015 |
 | As any other channel | 557 | 1,513 | 1,038 |
 | 3 times its price | 602 | 1,538 | 951 |
 
-So on this seed and load satellites did no harm to begin with, and the factor costs the median 8%. The model overstates the harm: at a quarter of the load it gives a p99 of 4,065 s with no factor, where the study measured 1,378.
+So the factor mends the tail on seed 601, and on 7401 there was no harm to mend. It costs the median 8 to 10%. The model overstates the harm: at a quarter of the load it gives a p99 of 4,065 s with no factor, where the simulator gives 1,413.
 Neither the simulator at full load nor the model at 5,000 nodes was played to its end, so the best factor there is not known.
 
 ## Emergencies
@@ -75,7 +77,7 @@ These are the emergencies of `storm` alone, at 5,000 nodes. Later changes to the
 | Satellites | 6.1 | 4 |
 | And a terminal's channel 0.7 of a hop dearer | 5.3 | 4 |
 
-At 1,000 nodes that price showed no gain: 4.7 s against 4.4.
+That price is a trade-off. At 1,000 nodes, together with the factor for texts, it raised the p99 from 4.0 to 4.8 s on seed 601, and from 4.4 to 4.7 s on 7401. We kept it for the larger region, whose waits are longer and whose sample is five times the size.
 
 The time of a hop bounds both misses. With no satellites, 4.6% of emergencies between districts must cross 14 channels or more, and their median is 9.4 s. The study's oracle of all loads gave only 10.9 s.
 With satellites, about two fifths of those over 4 s end in eight districts, each of which gets 1.5 to 1.9 emergencies a second. Even ways of two hops have a p99 of 3.8 s.
