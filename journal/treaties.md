@@ -43,6 +43,7 @@ A relay and a gateway each chose a guest behind the other, and passed the mail b
 | `storm` in three counties, seed 7401 | messages | unshown | emergencies by radio, p99 |
 | --- | --- | --- | --- |
 | 750 nodes in the simulator, with that loop | 244,635 | 3 | 3.6 s |
+| The same without it, which ended at 780 s | 244,635 | 0 | 3.5 s |
 | 75 real processes on `ideal` modems, on a busy machine | 24,609 | 0 | 3.7 s |
 
 ## A node's memory
@@ -51,9 +52,9 @@ This is the median `RssAnon` of one middle district's 25 real processes, within 
 
 | region | kB | its plan, kB |
 | --- | --- | --- |
-| 1,000 nodes | 2,844 | 88 |
-| 5,000 nodes | 6,636 | 449 |
-| 5,000 nodes in 12 counties, with satellites | 2,864 | up to 107 |
+| 1,000 nodes | 2,856 | 88 |
+| 5,000 nodes | 6,644 | 449 |
+| 5,000 nodes in 12 counties, with satellites | 2,888 | up to 109 |
 
 We expected a county of 425 nodes to take far less than a region of 1,000. But the generator deals districts out in thin strips, and every member of a shared channel is a guest, so a middle county has about 585 guests.
 Listing only those that a node can usefully hand mail to would cut that, but members' places are their addresses on the air. It was not tried.
