@@ -218,7 +218,11 @@ impl Host {
         let Some(bundle) = self.queues.load(now, ticket) else { return };
         let contact = self.routes.get(&bundle.route.target).or(self.routes.values().next()).expect("a route");
         let delay = Duration::from_secs(if bundle.lane() > Lane::Text { 7200 } else { 0 });
-        let entry = (Due::at(now).minus(bundle.age).plus(delay), ticket, bundle.envelope.sealed.len() as u32);
+        let entry = (
+            Due::at(now).minus(bundle.age).plus(delay + bundle.route.deferral.duration()),
+            ticket,
+            bundle.envelope.sealed.len() as u32,
+        );
         self.queues
             .waiting
             .entry((*contact, bundle.lane()))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Kind;
+use harbor_bundle::{Deferral, Kind};
 use harbor_carrier::Carrier;
 use harbor_carrier::ContactState::Suspect;
 use harbor_modem::{Lump, Statement};
@@ -226,4 +226,25 @@ fn an_rnode_asks_after_a_long_emergency_and_repeats_a_short_one() {
         rig.finish(secs(30));
         assert_eq!(rig.frames.iter().filter(|sent| sent.frame.len() > sealed_bytes).count() > 1, repeats);
     }
+}
+
+#[test]
+fn an_emergency_waits_for_no_round_of_a_deferred_flood() {
+    let mut ahead = 0;
+    for (seed, from) in (0..).zip([0, 5].repeat(10)) {
+        let mut region = region(&[&Vec::from_iter(0..7)]);
+        region.equip(ModemKind::Sx1262);
+        let mut rig = Rig::new(region, seed);
+        for flooder in (0..5).cycle().take(100) {
+            let mut junk = rig.bundle(6, Kind::Emergency, 260);
+            junk.route.deferral = Deferral::at_least(secs(500));
+            rig.submit(flooder, junk);
+        }
+        rig.run(secs(20 + seed));
+        let (id, before) = (rig.send(from, 6, Kind::Emergency, 50), rig.hosts[6].arrived.len());
+        assert!(rig.run_until(secs(60), |rig| rig.wait_of(id).is_some()));
+        ahead += rig.hosts[6].arrived.len() - before - 1;
+    }
+    // One is on the air, and another may be in its own sender's modem. A round has five.
+    assert!(ahead < 20 * 5 / 2, "{ahead} went ahead of 20");
 }

@@ -19,8 +19,8 @@ use crate::transit::journey;
 /// A storm's first texts have crossed by then.
 const LATER: Duration = Duration::from_secs(1024);
 /// For each byte that a text takes on each metered hop, and the most that this adds up to.
-const EACH_BYTE: Duration = Duration::from_secs(4);
-const DEAREST: Duration = Duration::from_secs(1024);
+const EACH_BYTE: Duration = Duration::from_secs(2);
+const DEAREST: Duration = Duration::from_secs(512);
 /// Texts pass each other only within a round of this length. Otherwise a rush's dearest would wait for all that follows it.
 const ROUND: Duration = Duration::from_secs(150);
 /// A rush is more than this from each attached app, which is ten times a usual day's texts by air.
