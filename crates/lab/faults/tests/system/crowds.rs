@@ -37,6 +37,19 @@ fn an_emergency_finds_anyone_in_a_crowd() {
 }
 
 #[test]
+fn an_emergency_finds_anyone_in_a_crowd_that_comes_from_many_homes_at_once() {
+    const HOMES: u16 = 40;
+    let mut story = Story::new([1, 0], &[(0, SHELTER, FIBER)], &[&Vec::from_iter(0..3 + HOMES)]);
+    story.sever(0);
+    story.crowd = (3..3 + HOMES).cycle().take(600).collect();
+    (0..600).for_each(|n| story.go(600 + u64::from(n / 100), ResidentId(3 + n), SHELTER));
+    for n in (560..600).step_by(3) {
+        story.send_as(Class::Emergency, 660, [ResidentId(n % 2), ResidentId(3 + n)], 60);
+    }
+    story.play(1500, &LIMITS);
+}
+
+#[test]
 fn so_does_one_that_waits_at_the_node_that_she_has_left() {
     let mut story = crowded_town();
     for n in 0..4 {

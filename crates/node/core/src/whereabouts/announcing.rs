@@ -32,6 +32,11 @@ const URGENT_DIVISOR: u32 = 15;
 const URGENT_LEADS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
 /// Urgent batches queue for no longer than this toll, so that they crowd out no receipt.
 const URGENT_BURST: Duration = Duration::from_secs(8);
+/// Duty is counted by the hour, and emergencies wait for these batches. So they may leave so many times as fast as it is
+/// earned, in at most half of the channel's time.
+const URGENT_HASTE: u32 = 4;
+/// The word that a shelter is crowded names only so many, as other keepers wait for theirs.
+const WARNING_NOTES: usize = 2;
 /// Of one modem's duty, for the rest of the news. Each note saves its resident's mail an hour or more.
 const NEWS_SHARE: f64 = 0.67;
 const REFRESH_SHARE: f64 = 0.2;
@@ -83,7 +88,7 @@ pub struct Announcements {
     last: Audience,
     next_batch: Instant,
     next_urgent: Instant,
-    /// When the urgent batches so far will have been paid for, with all of a modem's duty and with their part of it.
+    /// When the urgent batches so far will have left, and when their part of a modem's duty will have paid for them.
     urgent_paid: [Instant; 2],
     pub(super) refreshes: Refreshes,
 }
@@ -228,6 +233,8 @@ impl Announcements {
         };
         let needs_proofs = waiting.clone().next().is_some_and(needs_proof);
         let most = if needs_proofs { MOST_PROOFS } else { Kind::SEALING_BYTES / 9 };
+        let is_warning = is_urgent && !is_reached && self.urgent_lead(cx.now) >= URGENT_LEADS[0];
+        let most = if is_warning { most.min(WARNING_NOTES) } else { most };
         let mut ids: Vec<_> =
             waiting.clone().filter(|&id| needs_proof(id) == needs_proofs).take(most).collect();
         let sealed = loop {
@@ -244,14 +251,18 @@ impl Announcements {
         if let Some(mut sealed) = sealed {
             let rest = waiting.clone().find(|id| !ids.contains(id));
             let has_more = rest.inspect(|&id| _ = self.cursors.insert((rank, audience), id)).is_some();
-            let is_prompt =
-                is_reached || is_urgent && !has_more && self.urgent_lead(cx.now) < URGENT_LEADS[0];
+            let is_prompt = is_reached || is_urgent && !has_more && !is_warning;
             if rank == Rank::News && !is_prompt {
                 sealed[0] = if target.is_abroad() { sealed[0] | CROWDED } else { CROWDED_V2 };
             }
             let sealed_bytes = sealed.len() as u32 + OVERHEAD_BYTES;
-            let toll = cx.routes.toll(cx.now, Journey { target, lane: Lane::Text, sealed_bytes });
-            self.pay(cx.now, toll.min(MOST_TOLL_A_BYTE * sealed_bytes), rank, is_urgent);
+            let journey = Journey { target, lane: Lane::Text, sealed_bytes };
+            let toll = cx.routes.toll(cx.now, journey);
+            let rate =
+                cx.routes.route(cx.now, journey).map(|it| cx.routes.graph().segment(it.hop.from).bytes_per_s);
+            let airtime =
+                rate.map_or(Duration::ZERO, |it| Duration::from_secs_f64(f64::from(sealed_bytes) / it));
+            self.pay(cx.now, (toll.min(MOST_TOLL_A_BYTE * sealed_bytes), airtime), rank, is_urgent);
             let to = Mailbox { home, hint: matches!(hearer, Hearer::Other(_)).into() };
             let mut batch = bundle(to, target, sealed);
             if is_urgent {
@@ -271,12 +282,13 @@ impl Announcements {
         ids.into_iter().for_each(|id| _ = self.unsent.remove(&(rank, audience, id)));
     }
 
-    fn pay(&mut self, now: Instant, toll: Duration, rank: Rank, is_urgent: bool) {
+    fn pay(&mut self, now: Instant, (toll, airtime): (Duration, Duration), rank: Rank, is_urgent: bool) {
         let share = if rank == Rank::News { NEWS_SHARE } else { REFRESH_SHARE };
         self.next_batch = self.next_batch.max(now) + toll.div_f64(share);
         if is_urgent {
             let [sent, paid] = self.urgent_paid.map(|at| at.max(now));
-            self.urgent_paid = [sent + toll, paid + toll * URGENT_DIVISOR];
+            self.urgent_paid =
+                [sent + (2 * airtime).clamp(toll / URGENT_HASTE, toll), paid + toll * URGENT_DIVISOR];
             self.next_urgent = now + (self.urgent_paid[0] - now).saturating_sub(URGENT_BURST);
         }
     }
