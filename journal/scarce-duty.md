@@ -107,3 +107,21 @@ The last rule adds nothing to the other two, and would let needless copies compe
 The next changes to the protocol took the mean back to 16.2 hours. A trace showed that the late text had passed through the very node at which its recipient was attached, after two hours, on its way to her home.
 A relay now shows such mail to her as a spare, and still sends it on, as she may only share its hint. That gave a mean of 15.5 hours, and 14.8 on the test's seed.
 The trial is still near its limit. For its first seven hours, about 10 kB of notes between the desks' gateways go before every text, as each pair of them tells the same news over the same channel. Telling it once for each channel was not tried.
+
+## Requests and waits
+
+The same trial went over its limit again, when a text's wait for company began to end as the channel falls silent. That had cost twelve busy RNodes 120 s of 1,200.
+A trace showed the busiest modem spending about 19 s an hour of the 22 that texts may have, and a twentieth of that on requests and grants.
+
+| hours until all had settled, on eight seeds | mean | worst |
+| --- | --- | --- |
+| Before | 15.1 | 16.1 |
+| A turn waits for half of its share, and not two thirds | 15.0 | 18.7 |
+| No request where it takes a third of a frame | 14.2 | 15.5 |
+| Both (chosen) | 13.6 | 14.5 |
+| Both, but it waits for a third, or for a sixth | 13.7, 13.4 | 15.9, 14.4 |
+
+## Copies of stuck calls
+
+The trial then took 19.1 hours, once apps [enrolled](enrolment.md) with only three of its five desks. Its 8 calls were sent on 158 times, as each copy that waited for duty made another, and notes between desks took a third more bytes.
+One copy for each desk from each node gave 17.2 hours. Making none that would wait for the same radio hop gave 16.0. Apps now also enrol with every desk where there are at most six, so that calls there carry no names.

@@ -46,6 +46,8 @@ struct Held {
     sent_on: Option<(Mailbox, Instant)>,
     /// Its origin has sent another copy since.
     has_come_again: bool,
+    /// Where its first copy went, and when.
+    first_copy: Option<(Mailbox, Instant)>,
     /// The dispatchers from other homes who have been given a copy here.
     visitors: Vec<Mailbox>,
 }
@@ -71,11 +73,24 @@ impl Calls {
                 since: now,
                 next_look: now,
                 sent_on: None,
+                first_copy: None,
                 has_come_again: false,
                 visitors: Vec::new(),
             },
         };
         self.watch(key, held);
+    }
+
+    /// Whether a first copy of this call waits here to leave for that desk, or has lately been sent there from here.
+    fn has_copy_for<D: Disk>(&self, cx: &Context<D>, print: u64, to: Mailbox) -> bool {
+        self.held.iter().filter(|(_, held)| held.print == print).any(|(&key, held)| {
+            let waits = |entry: Entry| {
+                (entry.fingerprint, entry.to, entry.lane) == (held.fingerprint, to, Lane::Emergency)
+                    && matches!(entry.place, Place::Leaving(_))
+            };
+            cx.custody.index.get(key).is_some_and(waits)
+                || held.first_copy.is_some_and(|(desk, at)| desk == to && cx.now - at < FIRST_REPEAT)
+        })
     }
 
     fn watch(&mut self, key: Key, held: Held) {
@@ -170,8 +185,9 @@ impl Apps {
     }
 
     fn try_next_desk<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, held: &mut Held) {
-        if let Some(to) = self.send_call_on(cx, key, held.sent_on.map(|(to, _)| to)) {
+        if let Some(to) = self.send_call_on(cx, key, held) {
             self.desks.note_tried(cx, held.print, to.home);
+            held.first_copy.get_or_insert((to, cx.now));
             let repeat_at = cx.now + (cx.now - held.since).max(FIRST_REPEAT);
             (held.sent_on, held.has_come_again) = (Some((to, repeat_at)), false);
         }
@@ -191,21 +207,23 @@ impl Apps {
     }
 
     /// Returns the dispatcher that it goes to, if any is left. A repeat goes where the last one did, while it can.
-    fn send_call_on<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        key: Key,
-        last: Option<Mailbox>,
-    ) -> Option<Mailbox> {
+    fn send_call_on<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, held: &Held) -> Option<Mailbox> {
+        let last = held.sent_on.map(|(to, _)| to);
         let (graph, bundle) = (cx.routes.graph().clone(), cx.custody.bundle(cx.now, key)?);
         let (desks, from, untouched) =
             (&graph.plan().region.desks, bundle.envelope.to, Call::of(&bundle.envelope)?);
         let mut call = untouched.clone();
         note_tried(&mut call, desks, from);
-        let to = (self.nearest_desk(cx, |index| Some(Mailbox::of(&desks[index])) == last))
-            .or_else(|| self.nearest_desk(cx, |index| !call.has_tried(index)))?;
+        let to = (self.nearest_desk(cx, |index| Some(Mailbox::of(&desks[index])) == last)).or_else(|| {
+            let behind = desks_behind_same_hop(cx, key);
+            self.nearest_desk(cx, |index| !call.has_tried(index) && !behind.contains(&index))
+        })?;
         // A colleague who is on shift takes the place of one who is not, and shares it with them.
         let is_relieved = to.home == from.home && is_staffed(cx, to) && !is_staffed(cx, from);
+        // Each copy that is stuck would otherwise make its own, and those more again.
+        if last.is_none() && !is_relieved && self.calls.has_copy_for(cx, held.print, to) {
+            return Some(to);
+        }
         let envelope = if is_relieved { untouched } else { call }.readdress(&bundle.envelope, to);
         send_copy(cx, Bundle { envelope, ..bundle }, last.is_some())?;
         if is_relieved {
@@ -213,6 +231,26 @@ impl Apps {
         }
         Some(to)
     }
+}
+
+/// If a call waits for a radio hop, the dispatchers for whom a copy would only wait behind it, and spend that hop's duty.
+fn desks_behind_same_hop<D: Disk>(cx: &mut Context<D>, key: Key) -> BTreeSet<usize> {
+    let radio_hop = |cx: &mut Context<D>, target| {
+        let journey =
+            harbor_routing::Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
+        let hop = cx.routes.route(cx.now, journey).filter(|step| !step.is_blocked)?.hop;
+        cx.routes.graph().is_metered(hop.from).then_some(hop)
+    };
+    let leaving = cx.custody.index.get(key).filter(|entry| matches!(entry.place, Place::Leaving(_)));
+    let target = leaving.map(|entry| entry.course.target);
+    let target = target.filter(|&it| !has_left_island(cx, it) && !is_slow_way(cx, key, it));
+    let Some(hop) = target.and_then(|target| radio_hop(cx, target)) else { return BTreeSet::new() };
+    let graph = cx.routes.graph().clone();
+    let desks = graph.plan().region.desks.iter().enumerate().take(MOST_DISPATCHERS);
+    let behind = desks.filter(|(_, desk)| {
+        !is_here(cx, desk) && desk.home != cx.me && radio_hop(cx, desk.home) == Some(hop)
+    });
+    behind.map(|(index, _)| index).collect()
 }
 
 fn send_copy<D: Disk>(cx: &mut Context<D>, bundle: Bundle, is_repeat: bool) -> Option<()> {

@@ -10,11 +10,11 @@ use crate::calls::{draft, events, moved, press, shown};
 use crate::world::*;
 
 const NEAREST: usize = 1;
-const FARTHEST: usize = 5;
+const FARTHEST: usize = 7;
 
 /// Each dispatcher lives as many kilometres from Ana as her number says. Calls go to the first that is listed.
-fn coast(listed: [usize; 5]) -> World {
-    let mut world = World::strangers(6);
+fn coast(listed: [usize; 7]) -> World {
+    let mut world = World::strangers(8);
     let node = |number: u32| Node::new(number.to_string(), NodeKind::Gateway, [number.into(), 0.0]);
     let desk = |who: usize| Desk {
         name: who.to_string(),
@@ -26,7 +26,7 @@ fn coast(listed: [usize; 5]) -> World {
     OperatorKey::new([7; 32]).entrust(&mut plan);
     let plan = world.plan.insert(Arc::new(plan)).clone();
     world.outlook = Outlook::Fast;
-    for who in (0..6).rev() {
+    for who in (0..8).rev() {
         world.apps[who].set_plan(world.now, plan.clone()).expect("memory doesn't fail");
         world.pump(who);
     }
@@ -47,7 +47,7 @@ fn rename(world: &mut World, name: &str) -> Vec<usize> {
 
 #[test]
 fn a_call_for_a_far_desk_carries_the_name() {
-    let mut world = coast([5, 4, 3, 2, 1]);
+    let mut world = coast([7, 6, 5, 4, 3, 2, 1]);
     let call = press(&mut world, draft(1, "help"));
     world.hand(FARTHEST, &call);
     assert_eq!(shown(&world, FARTHEST)[0].name.as_deref(), Some("Ana"));
@@ -56,7 +56,7 @@ fn a_call_for_a_far_desk_carries_the_name() {
 #[test]
 fn a_far_desk_gets_the_name_from_a_near_one_though_the_phone_has_died() {
     for order in [[NEAREST, FARTHEST], [FARTHEST, NEAREST]] {
-        let mut world = coast([1, 2, 3, 4, 5]);
+        let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
         let call = press(&mut world, draft(1, "help"));
         assert_eq!(call.overhead("help"), 34);
         for who in order {
@@ -71,7 +71,7 @@ fn a_far_desk_gets_the_name_from_a_near_one_though_the_phone_has_died() {
 
 #[test]
 fn a_far_desk_that_has_asked_for_the_name_hears_of_the_next() {
-    let mut world = coast([1, 2, 3, 4, 5]);
+    let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
     let call = press(&mut world, draft(1, "help"));
     world.hand(FARTHEST, &moved(&world, &call, FARTHEST));
     world.flush();

@@ -18,6 +18,8 @@ use crate::{CallEvent, Error, Storage};
 
 /// Each with all of its dispatchers.
 const NEAR_DESKS: usize = 3;
+/// With no more desks than this, all are near. Leaving so few out saves less than names on the air would cost in a storm.
+const FEW_DESKS: usize = 2 * NEAR_DESKS;
 
 impl<S: Storage> Client<S> {
     /// The dispatchers whom this app enrols with, in the plan's order.
@@ -26,7 +28,7 @@ impl<S: Storage> Client<S> {
         let km =
             |home| here.zip(self.node(home)).map_or(0.0, |(a, b)| (a.x_km - b.x_km).hypot(a.y_km - b.y_km));
         homes.sort_by_cached_key(|&home| km(home).to_bits());
-        homes.truncate(NEAR_DESKS);
+        homes.truncate(if homes.len() > FEW_DESKS { NEAR_DESKS } else { FEW_DESKS });
         self.desks().iter().filter(move |desk| homes.contains(&desk.home))
     }
 
@@ -70,7 +72,7 @@ impl<S: Storage> Client<S> {
             });
             return Ok(remarked.map_or((None, answer), |name| (Some(name), ToCaller::Shown)));
         };
-        if opened.text.name.is_none() && !name.is_empty() && self.homes_of_desks().len() > NEAR_DESKS {
+        if opened.text.name.is_none() && !name.is_empty() && self.homes_of_desks().len() > FEW_DESKS {
             self.add_remark(kept, &Remark::Named { ticket, name: name.clone() });
         }
         Ok((Some(name), answer))
