@@ -73,6 +73,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [large-bundles](large-bundles.md): Bundles that are larger than a link's window
 - [radio-link](radio-link.md): Batches on the radio link
 - [channel-access](channel-access.md): Who speaks next on a channel
+- [quicker-hop](quicker-hop.md): Why emergencies got slower, floods of junk, a dead hub, and a shelter that fills fast
 - [rounds](rounds.md): Taking turns where a hub hears every member
 - [beat](beat.md): Ending long turns together where no member hears all others
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other

@@ -72,6 +72,27 @@ These have 8 spare hops for every text, and the other changes of their day to th
 | `grid` | 733 | 1,809 | 807 |
 | `shore` | 432 | 1,546 | 875 |
 
+## The slowest texts
+
+Their p99 had become 15% worse than in 0.4.0. A batch spanned 60 s of due time, which suited a burst that fell due within 120 s, and not one that is spread over 1,024 s. These runs leave out the messages that need no radio.
+
+| `storm-third`, `grid` 501 | p50 | p99 | first |
+| --- | --- | --- | --- |
+| 0.4.0 | 922 | 1,705 | 1,657 |
+| Before | 801 | 1,956 | 859 |
+| Batches and rounds span 240 s | 817 | 1,840 | 912 |
+| A fifth of the price | 821 | 1,829 | 1,122 |
+| **Batches span 300 s, at half the price** | 806 | 1,799 | 912 |
+| That, and rounds span 180 s | 819 | 1,808 | 909 |
+| Batches span 460 s and rounds 360, at half the price | 817 | 1,900 | 957 |
+| 240 and 180 s at half the price, and later texts wait 576 s | 810 | 1,793 | 897 |
+| 150 and 120 s at a quarter of it, and they wait 448 s | 826 | 1,749 | 880 |
+
+The last row is within the noise of the chosen one, and was not confirmed. The row before it gave 1,208, 3,886 and 1,826 on `mesh` 501, where 0.4.0 had 1,458, 3,887 and 3,653 in the whole story.
+In the first half hour of `siege` 7401, the later texts' p99 is 127 s against 0.4.0's 154, and the later emergencies' 2.5 s against 2.6. `storm-long` was not played again, and on `shore` no build since 0.4.0 has played it to its end.
+
+**The p99 on the grid is still 5% worse than in 0.4.0, and bytes bound it.** By second 2,300, texts and their tables had taken 4.04 MB against 3.62, for 2% more hops. Names and dates made each text longer, and first texts that leave alone cut the trains from 6,581 to 4,838.
+
 ## What bounds the misses
 
 The aim was 750 s for both the median and the first texts' p99 in `storm-long` on `grid`, 800 on `mesh`, and 650 and 900 on a coast. Only the coast's median meets it. `storm-long` on `grid` was not played, and is about a quarter slower than `storm-third`.

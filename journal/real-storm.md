@@ -34,7 +34,7 @@ From second 150 to 300, 2,000 residents came to one gateway of another district,
 | All emergencies after the cut, p99 and slowest | 72 and 147 s | 71 and 146 s |
 | "Saved", p99 | 644 ms | 47 ms |
 
-Six emergencies took over 12 s, and each was for someone who had come to the shelter one or two minutes before. Thirteen people a second is five times the pace of the `shelter` story. We guess that their homes had not yet heard that it was crowded, and did not trace it.
+Six emergencies took over 12 s, and each was for someone who had come to the shelter one or two minutes before. Thirteen people a second is five times the pace of the `shelter` story. Their homes had not yet heard that it was crowded, which [is now quicker](quicker-hop.md#a-shelter-that-fills-very-fast).
 
 ## Where each figure stands
 
@@ -60,4 +60,4 @@ Later commits changed long urgent turns, rounds and passing mail, and were not m
 
 [The manual](../docs/performance.md#a-real-storm) has the other stories.
 
-**Emergencies got slower** in `storm`, `pests` and `hotline`, which none of these changes was meant to allow. We suspect the [rounds](rounds.md), and have not traced it. The slowest texts also wait longer, for [first texts](first-texts.md) and for the bytes that right dates and names took.
+**Emergencies got slower** in `storm`, `pests` and `hotline`, which none of these changes was meant to allow. [quicker-hop](quicker-hop.md) has the cause, and what was won back. The slowest texts also wait longer, for [first texts](first-texts.md) and for the bytes that right dates and names took.

@@ -51,7 +51,7 @@ Lone texts then stopped waiting 200 s for company, as a request in a round spoil
 ## What it costs
 
 Emergencies' p99 over three maps and two runs of each was 3.16 s with and without an early form on `grid`, and 7.6 against 7.4 s on `shore`. On `rnode` it was 19 against 23 s. In `calls` it was 2.5 against 2.6 s. Texts take 3% more air.
-In `pests` it was 8.1, 10.2 and 11.4 s, against 5.7, 6.1 and 11.5 s. That may be a real loss, and was not traced. Channels with no hub are as they were, but for the price for queues and one or two bits in a frame.
+In `pests` it was 8.1, 10.2 and 11.4 s, against 5.7, 6.1 and 11.5 s. [quicker-hop](quicker-hop.md) traces that. Channels with no hub are as they were, but for the price for queues and one or two bits in a frame.
 
 ## What failed, and wrong guesses
 
