@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [radio-routing](radio-routing.md): Routes across loaded radios
 - [texts-in-a-storm](texts-in-a-storm.md): What bounds the waits of ordinary texts
 - [searching](searching.md): Bundles that lost their way
+- [large-routes](large-routes.md): The search, news of fiber and satellites at 5,000 nodes
 - [loops](loops.md): A budget of hops against loops
 - [rules](rules.md): Turning each rule of routing and recovery off in turn
 - [border-pairs](border-pairs.md): One pair of modems for each border on a shared frequency
