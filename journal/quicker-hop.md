@@ -82,4 +82,4 @@ With 2,000 arrivals in 150 s, that took the later emergencies' p99 from 190 s to
 ## What is left
 
 Only fewer bytes would make a hop quicker. A lone emergency's frame has 18 of the radio's own, of which 10 are tags and a nonce. Using the deputy's tag as the nonce would save 2, and was not built.
-The planner's `sparse` county was not played again, and its cause is still untraced. [experiments/quicker-hop](../experiments/quicker-hop) has the variants.
+The planner's `sparse` county now passes again, at 4.7 s against a limit of 5, but with another design of 11 new links and 40 modems. Its 6.8 s was never traced, and chance could turn the verdict. [experiments/quicker-hop](../experiments/quicker-hop) has the variants.

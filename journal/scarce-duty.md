@@ -125,3 +125,4 @@ A trace showed the busiest modem spending about 19 s an hour of the 22 that text
 
 The trial then took 19.1 hours, once apps [enrolled](enrolment.md) with only three of its five desks. Its 8 calls were sent on 158 times, as each copy that waited for duty made another, and notes between desks took a third more bytes.
 One copy for each desk from each node gave 17.2 hours. Making none that would wait for the same radio hop gave 16.0. Apps now also enrol with every desk where there are at most six, so that calls there carry no names.
+The test's seed then takes 13.6 hours. Eight seeds take 15.0 on average and 16.8 at worst, so the trial is still near its limit. Desks' notes still go pair by pair.
