@@ -29,7 +29,7 @@ The run with passes is of a later build, which also had other changes to routing
 | Her key and signature | 102 | 312 | not reached | 324 |
 | **A tag from a pass, and the signature only on request** | 20 | 200 | 594 | 85 |
 
-With signatures alone, the whole run kept every promise and showed every message, and that p90 was 2,781 s. Emergencies had a median of 4 s in all three, as a crowded shelter gets spares of them.
+Played to their ends, both runs with counties kept every promise by the reference judge, and showed every message. Its `reach_normal_p99_s` was 2,193 s with signatures and 398 s with passes. Emergencies had a median of 4 s in all three, as a crowded shelter gets spares of them.
 The signatures' code is the fallback, for a refuge, for an app with no pass, and for a county that has lost a key. A pass comes from the gossip key, which a revoked node's thief keeps. A secret that each plan renews would keep passes after a revocation, and was not built.
 
 Two more were ruled out. An unsigned word that only draws spare copies would still give any neighbour a resident's traffic. Asking for a signature only once mail waits saves little, as most evacuees get some within the hour.
