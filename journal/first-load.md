@@ -20,7 +20,16 @@ Before `wasm-opt`, the largest parts of the code were SQLite (782 kB), the clien
 
 The new code for calls and for the log of a conversation then added 56 kB, which makes 1.51 MB on the wire.
 
-`gzip -9` would gain 4 kB more. The next large step is to load the QR decoder only when it is used: 64 kB of the data don't compress at all, and look like its table of products.
+Check-ins, groups and counties then took it past the target again. The test of all that a call needs counted 1,559 kB before groups, and counts 1,480 kB with them after these changes:
+
+| change | gain |
+| --- | --- |
+| The QR decoder is a module of its own, of 92 kB, and comes 10 s later | 83 kB |
+| The Home Screen's icon is only on the county's site. A walk-up page never fetched it, so this only corrects the count | 16 kB |
+| SQLite leaves out its write-ahead log, automatic vacuuming, integrity check, tracing and UTF-16 | Not measured alone, as groups came in the same build |
+
+As an example of the engine's package, the decoder took 421 kB, because SQLite's exported functions keep all of SQLite. As a plain dependency of the engine it stayed in the engine, for the same reason.
+SQLite doesn't link without its date functions. `gzip -9` would gain 4 kB more. The next steps are copies of `BTreeMap` (74 kB) and of the sorts (41), and `num-bigint` (14).
 
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 

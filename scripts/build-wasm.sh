@@ -19,19 +19,31 @@ cargo fetch -q --locked --target wasm32-unknown-unknown
 for sources in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
     flags+=("--remap-path-prefix=$sources=crates")
 done
-CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f' && echo "${flags[*]}") \
-CC_wasm32_unknown_unknown=clang-19 AR_wasm32_unknown_unknown=llvm-ar-19 \
-SQLITE_WASM_RS_FLAGS="-USQLITE_ENABLE_FTS5 -USQLITE_ENABLE_PREUPDATE_HOOK -USQLITE_ENABLE_RTREE -USQLITE_ENABLE_SESSION -USQLITE_ENABLE_DBSTAT_VTAB" \
-    cargo rustc -q --locked -p harbor-wasm --crate-type cdylib --profile phone \
-    --target wasm32-unknown-unknown --target-dir target/wasm
-
-built=crates/resident/page/web/phone/built
-wasm-bindgen --target web --remove-producers-section --out-name engine --out-dir "$built" \
-    target/wasm/wasm32-unknown-unknown/phone/harbor_wasm.wasm
-# Copies of a generic function then lie within gzip's window of each other. The names themselves are dropped.
-wasm-opt -Oz --one-caller-inline-max-function-size 50 --reorder-functions-by-name \
-    "$built/engine_bg.wasm" -o "$built/engine_bg.wasm"
-rm "$built/engine_bg.wasm.d.ts"
+# The parts of SQLite that the engine has no use for. One that its SQL comes to need fails the phones' tests.
+unused=(
+    -USQLITE_ENABLE_{FTS5,PREUPDATE_HOOK,RTREE,SESSION,DBSTAT_VTAB,MATH_FUNCTIONS,COLUMN_METADATA}
+    -DSQLITE_OMIT_{WAL,AUTOVACUUM,AUTHORIZATION,INTEGRITY_CHECK,INCRBLOB,PROGRESS_CALLBACK,TRACE,UTF16}
+    -DSQLITE_OMIT_{COMPILEOPTION_DIAGS,INTROSPECTION_PRAGMAS} -DSQLITE_UNTESTABLE
+)
+build() {
+    CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f' && echo "${flags[*]}") \
+    CC_wasm32_unknown_unknown=clang-19 AR_wasm32_unknown_unknown=llvm-ar-19 \
+    SQLITE_WASM_RS_FLAGS="${unused[*]}" \
+        cargo rustc -q --locked -p "$1" --crate-type cdylib --profile phone --target wasm32-unknown-unknown --target-dir target/wasm
+}
+bind() {
+    local name=$1 built=crates/resident/page/web/phone/built
+    wasm-bindgen --target web --remove-producers-section --out-name "$name" --out-dir "$built" \
+        "target/wasm/wasm32-unknown-unknown/phone/$2"
+    # Copies of a generic function then lie within gzip's window of each other. The names themselves are dropped.
+    wasm-opt -Oz --one-caller-inline-max-function-size 50 --reorder-functions-by-name \
+        "$built/${name}_bg.wasm" -o "$built/${name}_bg.wasm"
+    rm "$built/${name}_bg.wasm.d.ts"
+}
+build harbor-wasm
+bind engine harbor_wasm.wasm
+build harbor-qr
+bind scanner harbor_qr.wasm
 
 cd crates/resident/page
 npm ls esbuild >/dev/null 2>&1 || npm ci --no-audit --no-fund

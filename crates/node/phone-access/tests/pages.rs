@@ -73,7 +73,10 @@ fn a_file_comes_packed_and_only_again_if_it_has_changed() -> Result<()> {
 #[test]
 fn all_that_an_emergency_needs_is_under_1_5_mb() -> Result<()> {
     let (gateway, mut bytes) = (Gateway::start()?, 0);
-    for (name, _) in harbor_page::walk_up().iter().filter(|(name, _)| *name != harbor_page::MODEL) {
+    for (name, _) in harbor_page::walk_up()
+        .iter()
+        .filter(|(name, _)| ![harbor_page::MODEL, harbor_page::SCANNER].contains(name))
+    {
         let (head, body) = gateway.get(&format!("/{name}"), HOST, "Accept-Encoding: gzip\r\n")?;
         bytes += head.len() + body.len();
     }

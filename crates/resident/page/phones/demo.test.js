@@ -35,7 +35,7 @@ test("a phone scans the demo's code, calls the desk and swaps cards", async (con
     "base64",
   );
   const picture = JSON.stringify({ width: rows[0].length * PIXELS_A_MODULE, pixels });
-  assert.equal(await guest.page.evaluate(`import("./main.js").then(({ ask }) => ask("read_qr", ${picture}))`), link);
+  assert.equal(await guest.page.evaluate(`import("./main.js").then(({ decoder }) => decoder.read(${picture}))`), link);
 
   await guest.press("Emergency");
   await guest.dialog.getByLabel("Emergency text").fill("A tree is down on Mill Lane");

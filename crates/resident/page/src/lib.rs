@@ -13,6 +13,8 @@ pub const INDEX: &str = "index.html";
 pub const PLAN: &str = "region.plan";
 /// A model never changes under its name, so a phone fetches it once.
 pub const MODEL: &str = "text-v1.bin";
+/// The decoder of QR codes. Like the model, it comes after all that a call needs.
+pub const SCANNER: &str = "phone/built/scanner_bg.wasm";
 /// It must stay within the first kilobyte.
 const CHARSET: &str = r#"<meta charset="utf-8" />"#;
 const PHONE_FOLDER: &str = "phone/";
@@ -25,7 +27,7 @@ const ON_PHONE: [(&str, &str); 7] = [
     ("phone/built/engine_bg.wasm", "phone/built/engine_bg.wasm"),
     ("translations.js", "translations.js"),
     ("logo.svg", "logo.svg"),
-    ("phone/icon.png", "phone/icon.png"),
+    (SCANNER, SCANNER),
 ];
 
 /// As on a laptop, but WebAssembly and our two workers may run, and a gateway may be at any address.

@@ -38,6 +38,7 @@ pub fn prepared(
     });
     let mut files = crate::on_phone("prepared", "'self'", HEAD);
     files.extend([
+        ("phone/icon.png", crate::file("phone/icon.png").into()),
         ("manifest.json", manifest.to_string().into_bytes().into()),
         ("names.json", json!(names).to_string().into_bytes().into()),
         (PLAN, signed_plan.to_vec().into()),

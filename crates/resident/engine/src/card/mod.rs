@@ -44,16 +44,12 @@ pub fn read_qr(width: usize, pixels: &[u8]) -> Result<String, Problem> {
     if !(1..=MOST_PIXELS).contains(&pixels.len()) || !pixels.len().is_multiple_of(width) {
         return Err(Problem::invalid("the picture is too large, or is not made of whole rows"));
     }
-    let brightness = |x, y| pixels[y * width + x];
-    // The decoder panics at some shapes. On a phone, where that can't be caught, this engine has no other job.
-    let text = std::panic::catch_unwind(|| {
-        let mut picture =
-            rqrr::PreparedImage::prepare_from_greyscale(width, pixels.len() / width, brightness);
-        picture.detect_grids().iter().find_map(|grid| grid.decode().ok())
-    });
-    let (_, text) =
-        text.ok().flatten().ok_or_else(|| Problem::invalid("no QR code can be read in this picture"))?;
-    Ok(text)
+    // A phone's engine comes before its first call, so its page has the decoder instead.
+    let text = cfg_select! {
+        target_family = "wasm" => None,
+        _ => harbor_qr::read_qr(width, pixels),
+    };
+    text.ok_or_else(|| Problem::invalid("no QR code can be read in this picture"))
 }
 
 #[cfg(test)]

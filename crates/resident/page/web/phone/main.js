@@ -15,4 +15,5 @@ const WORKER_START_MS = 500;
 if (isWalkUp) setTimeout(openAudio, WORKER_START_MS);
 
 // For scripts that drive the page.
+export { decoder } from "../dialogs/scanner.js";
 export { ask, status } from "../backend.js";

@@ -24,9 +24,10 @@ export type Start = Restart & {
   // The site's plan, so that it needn't be in reach.
   keptPlan?: Uint8Array<ArrayBuffer>;
   isWalkUp: boolean;
-  // It has no store and no region, and only reads pictures.
-  isScratch?: boolean;
 };
+
+// For a worker that only reads QR codes. It answers with the text, which is empty if there is none, or null once it has crashed.
+export type Picture = { scanner: WebAssembly.Module; width: number; pixels: string };
 
 // Why nothing outlasts the page.
 export type Fleeting = "blocked" | "full" | "held" | "unreadable";

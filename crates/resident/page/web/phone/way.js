@@ -17,7 +17,7 @@ async function download(name) {
 
 /**
  * Keeps what a worker needs to start, as a walk-up page has no service worker to give it while its gateway is off.
- * @returns The plan, once the script "kept engine" exists
+ * @returns The plan, once the script "kept engine" needs no gateway
  */
 export async function keepEngine() {
   const [engine, plan] = await Promise.all([ENGINE, "region.plan"].map(download));
@@ -28,7 +28,7 @@ export async function keepEngine() {
 /** @param {string} name */
 function createScriptURL(name) {
   if (name === "engine") return SITE + ENGINE;
-  if (name === "kept engine") return keptEngine;
+  if (name === "kept engine") return keptEngine || SITE + ENGINE;
   if (/^((copy-of-)?service-[0-9a-f]+\.js|service\.js\?[0-9a-f]+)$/.test(name)) return SITE + name;
   throw new Error(`no script is named ${name}`);
 }

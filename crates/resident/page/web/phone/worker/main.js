@@ -5,6 +5,7 @@ import { Halt } from "./halt.js";
 import { openFleeting, openIndexed } from "./indexed.js";
 import { loadModel, noteSockets } from "./model.js";
 import { openOpfs } from "./opfs.js";
+import { scan } from "./scanner.js";
 
 /** @import {Start, ToPage, ToWorker} from "../messages.js" */
 
@@ -53,11 +54,11 @@ function unreachable() {
 }
 
 /** @param {Start} start */
-async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
+async function run({ site, keptPlan, isWalkUp, standIn, ...last }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
-    isScratch || standIn ? openFleeting(standIn) : isWalkUp ? openIndexed(last, halt) : openOpfs(),
-    isScratch ? undefined : (keptPlan ?? download(`${site}region.plan`).catch(unreachable)),
+    standIn ? openFleeting(standIn) : isWalkUp ? openIndexed(last, halt) : openOpfs(),
+    keptPlan ?? download(`${site}region.plan`).catch(unreachable),
     isWalkUp ? undefined : download(`${site}names.json`).catch(unreachable),
     compiled
       .then((module) => init({ module_or_path: module ?? `${site}phone/built/engine_bg.wasm` }))
@@ -83,7 +84,7 @@ async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
     .then(() => Phone.open(host, isWalkUp))
     .catch((error) => {
       // As when a gateway of a later release has served this address.
-      throw isScratch || disk.fleeting ? error : new Halt({ restart: { standIn: "unreadable" } });
+      throw disk.fleeting ? error : new Halt({ restart: { standIn: "unreadable" } });
     });
   held.push({ ready: true, fleeting: disk.fleeting });
   if (plan) {
@@ -134,5 +135,6 @@ function halt(error) {
 onmessage = ({ data }) => {
   if ("module" in data) takeModule(data.module);
   else if ("isWalkUp" in data) run(data).catch(halt);
+  else if ("scanner" in data) scan(data);
   else give(data);
 };
