@@ -144,13 +144,18 @@ impl<S: Storage> Client<S> {
         now: Instant,
         from: ResidentKey,
         pos: u64,
-        said: Said,
+        mut said: Said,
     ) -> Result<Option<Event>, Error> {
         let (me, id) = (self.card().key, said.group);
         let is_stranger = self.trust_of(&from)? == Trust::Stranger;
         let most = if is_stranger { MOST_GROUPS_FOR_STRANGERS } else { MOST_GROUPS };
         if from.is_stand_in() || from == me || !self.groups.0.contains_key(&id) && !self.make_room(most) {
             return Ok(None);
+        }
+        if let Some(handle) = self.book.handle_of(&from)
+            && let Some(county) = self.book.read(&self.records, handle, |it| it.contact.card.home.county())?
+        {
+            said.name_homes_in(county);
         }
         self.with_group(id, |client, replica| {
             let before = replica.view(id, &me);

@@ -1,5 +1,6 @@
 //! What one member's app says to another's. It is a part of a message in their own conversation, which proves who said it.
 
+use harbor_region::CountyCode;
 use serde::{Deserialize, Serialize};
 
 use super::list::{Digest, Piece, Summary};
@@ -48,6 +49,15 @@ impl Said {
             Part::Group(bytes) => wire::decode(&bytes).ok(),
             _ => None,
         })
+    }
+
+    /// An entry that was made before its county had a treaty names no county, and so means its sender's.
+    pub fn name_homes_in(&mut self, county: CountyCode) {
+        if let Word::Change(piece) | Word::Invitation { piece, .. } | Word::Answer(piece) = &mut self.word {
+            for card in piece.entries.iter_mut().map(|entry| &mut entry.member.card) {
+                card.home = card.home.in_county(county);
+            }
+        }
     }
 
     pub fn on(&self, body: Body) -> Body {
