@@ -203,6 +203,7 @@ impl<D: Disk> Node<D> {
         self.transit = Transit::default();
         self.sweep.recall_handovers();
         self.ties.forget_routes();
+        self.apps.turn_away_those_with_no_treaty(context!(self, now));
         self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(carrier, _) if replaced.contains(carrier)));
     }
 

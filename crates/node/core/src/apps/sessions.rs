@@ -91,7 +91,7 @@ impl Apps {
         let is_met = |&(challenge, _): &_| Challenge { node, ..challenge }.is_met_by(attach);
         let met = self.sessions.challenged.remove(&app).filter(is_met);
         let Some((_, challenge)) = met else { return self.turn_away(cx, app, "bad_attach_proof") };
-        if attach.home.county().is_some_and(|code| cx.routes.graph().plan().region.county(code).is_none()) {
+        if lacks_treaty(cx, attach.home) {
             return self.turn_away(cx, app, "no_treaty");
         }
         if self.sessions.len() >= MAX_SESSIONS {
@@ -128,6 +128,14 @@ impl Apps {
         self.tell(app, ToApp::Attached);
         if let Some(pass) = whereabouts.pass_of(cx, resident, attach.home) {
             self.tell(app, ToApp::Pass(pass));
+        }
+    }
+
+    /// After a new plan. Their mail no longer comes here, so their apps must not say that they are connected.
+    pub fn turn_away_those_with_no_treaty<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let sessions = self.sessions.attached.iter().filter(|(_, it)| lacks_treaty(cx, it.mailbox.home));
+        for app in Vec::from_iter(sessions.map(|(&app, _)| app)) {
+            self.turn_away(cx, app, "no_treaty");
         }
     }
 
@@ -199,4 +207,8 @@ impl Apps {
             challenged.chain(self.sessions.attached.range(slots).map(|(&app, _)| app)).collect();
         apps.into_iter().for_each(|app| self.detach(directory, app));
     }
+}
+
+fn lacks_treaty<D>(cx: &Context<D>, home: NodeId) -> bool {
+    home.county().is_some_and(|code| cx.routes.graph().plan().region.county(code).is_none())
 }
