@@ -262,6 +262,39 @@ fn the_operator_is_warned_of_a_revoked_refuge_and_of_a_file_that_lacks_a_county(
 }
 
 #[test]
+fn the_operator_is_warned_when_the_county_that_was_their_refuge_ends_the_treaty() -> Result<()> {
+    let office = neighbours()?;
+    office.run("region end-treaty hill.toml hill bay")?;
+    office.says(BAY_SIGNS, "no longer has a refuge")
+}
+
+#[test]
+fn a_group_from_before_the_treaty_takes_in_a_member_from_abroad() -> Result<()> {
+    let (mut office, port) = (Office::new()?, free_ports(2 * PORTS_EACH)?);
+    office.found("bay", BAY, port)?;
+    office.found("hill", HILL, port + PORTS_EACH)?;
+    for node in ["bay/nodes/Quay", "bay/nodes/School", "hill/nodes/Depot"] {
+        office.start(&format!("node {node}/node.toml"))?;
+    }
+    office.run("app --folder ana --region bay/region.plan init Ana Quay")?;
+    let dan = office.run("app --folder dan --region bay/region.plan init Dan Quay")?;
+    let ben = office.run("app --folder ben --region hill/region.plan init Ben Depot")?;
+    office.run(&format!("app --folder ana add --name {}", dan.trim()))?;
+    office.run("app --folder ana group make Kin Dan")?;
+
+    office.run(&format!("{BAY_SIGNS} --link School Depot"))?;
+    office.run(HILL_SIGNS)?;
+    office.until("app --folder ana --region bay/region.plan publish", "")?;
+    office.until("app --folder ben --region hill/region.plan publish", "")?;
+    office.until_said("watch bay --once", "border with hill: open by link")?;
+    office.run(&format!("app --folder ana add --name {}", ben.trim()))?;
+    office.run("app --folder ana group add Kin Ben")?;
+    office.until("app --folder ben list", "Kin")?;
+    office.run("app --folder ben send --to Kin Welcome")?;
+    office.until("app --folder dan list Kin", "Welcome")
+}
+
+#[test]
 fn mail_crosses_a_shared_channel_and_a_county_that_lies_between() -> Result<()> {
     let (mut office, port) = (Office::new()?, free_ports(4 * PORTS_EACH)?);
     for (county, sites, place) in [("bay", BAY, 0), ("hill", HILL, 1), ("moor", HILL, 2)] {
@@ -328,6 +361,8 @@ fn two_running_counties_carry_mail_take_in_an_evacuee_whose_county_is_gone_and_p
     office.run("app --folder ben --region hill/region.plan publish")?;
     let status = format!("status 127.0.0.1:{}", port + PORTS_EACH + 2);
     office.until(&status, &format!("(plan {})", office.plan("hill")?.serial))?;
+    // Her mail no longer comes to the host.
+    office.until_said("app --folder ana status", "No gateway in reach")?;
     office.start("node bay/nodes/School/node.toml")?;
     office.until_said("watch bay --once", "border with hill: down")?;
     office.says(&status, "down     School - Depot (hill)")

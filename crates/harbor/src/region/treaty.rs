@@ -77,6 +77,7 @@ pub fn treat(args: TreatyArgs) -> anyhow::Result<()> {
     file.set_treaties(survey, region.clone())?;
     deployment.treat_with(&given);
     sign(&paths, Ok(deployment), Some(file), &leave)?;
+    warn_of_lost_refuge(&before, &region);
     for (old, new) in before.nodes.iter().zip(&region.nodes) {
         for modem in new.site.modems.iter().skip(old.site.modems.len()) {
             let (node, channel) = (quoted(&new.name), quoted(&region.channels[modem.channel.index()].name));
@@ -109,14 +110,18 @@ pub fn end(EndArgs { paths, county, leave }: EndArgs) -> anyhow::Result<()> {
     let (survey, mut file) = (Survey::load(&paths.region)?, RegionFile::open(&paths.region)?);
     let mut region = survey.region.clone();
     let name = quoted(&end_treaty(&mut region, &county)?.name);
-    let [had_refuge, has_refuge] = [&survey.region, &region].map(|it| !it.refuge_of(NodeId(0)).is_empty());
-    file.set_treaties(survey, region)?;
+    let before = survey.region.clone();
+    file.set_treaties(survey, region.clone())?;
     sign(&paths, Deployment::open(&paths.folder), Some(file), &leave)?;
     say!("Ended the treaty with {name}. The border closes wherever the new plan arrives, so publish it.")?;
-    if had_refuge && !has_refuge {
+    warn_of_lost_refuge(&before, &region);
+    Ok(())
+}
+
+fn warn_of_lost_refuge(before: &Region, after: &Region) {
+    if [before, after].map(|it| it.refuge_of(NodeId(0)).is_empty()) == [false, true] {
         warn("this county no longer has a refuge; `harbor region treaty --refuge` names another");
     }
-    Ok(())
 }
 
 fn tell_terms(region: &Region, theirs: &Theirs) -> anyhow::Result<()> {
