@@ -5,7 +5,7 @@ use harbor_region::NodeId;
 use harbor_scenario::{Action, DiskState, StartDisk};
 use harbor_sim::Outcome;
 
-use crate::story::{ANN, BOB, FIBER, HOUR_S, Story, WIFI};
+use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI};
 
 const SATELLITE: &str = "carrier = 'satellite', rate_bps = 1000000, delay_ms = 30";
 const SETTLED: [&str; 2] = ["unshown=0", "unsettled=0"];
@@ -125,4 +125,38 @@ fn known_issue_mail_follows_a_resident_into_the_other_half_of_her_county() {
     story.go(100, BOB, 5);
     story.send(200, [ANN, BOB], 60);
     story.play(HOUR_S, &["unshown=0"]);
+}
+
+/// Ann sends Bob a file that the only channel between them can't carry in its lifetime.
+fn oversized_file(counties: &str) -> Story {
+    let mut story = story(counties, [0, 3], &[(0, 1, WIFI), (2, 3, WIFI)], &[&[1, 2]]);
+    story.region.channels[0].duty = 0.005;
+    story.send_as(Class::Bulk, 100, [ANN, BOB], 1_000_000);
+    story
+}
+
+/// Then Cai sends a small one over that channel.
+fn small_file_behind_an_oversized_one(counties: &str) {
+    let mut story = oversized_file(counties);
+    story.go(10, CAI, 1);
+    story.send_as(Class::Bulk, 2 * HOUR_S, [CAI, BOB], 500);
+    story.play(24 * HOUR_S, &["accepted_unshown=1", "all_p50_s=14400"]);
+}
+
+#[test]
+fn within_one_county_an_oversized_file_is_refused_and_holds_up_no_other() {
+    oversized_file("aaaa").play(73 * HOUR_S, &["expired=0"]);
+    small_file_behind_an_oversized_one("aaaa");
+}
+
+#[test]
+#[should_panic(expected = "expired is 1")]
+fn known_issue_a_file_that_is_too_large_for_the_air_abroad_is_refused() {
+    oversized_file("abbb").play(73 * HOUR_S, &["expired=0"]);
+}
+
+#[test]
+#[should_panic(expected = "accepted_unshown is 2")]
+fn known_issue_a_neighbours_oversized_file_holds_up_none_of_ours() {
+    small_file_behind_an_oversized_one("abbb");
 }
