@@ -77,8 +77,22 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         messages = session.call(&Command::TextDesks { label: Label::random(), words: words.clone() })?;
         ensure!(!messages.is_empty(), "the region lists no dispatch desk; name a contact with --to");
     }
+    if !args.emergency {
+        catch_up_on_groups(session, &args.to)?;
+    }
     let contacts = checked_recipients(session, args.to, args.emergency)?;
     deliver(session, contacts, &content, messages, args.wait)
+}
+
+/// Word that a member was removed may be waiting at the gateway, and they must get no copy.
+fn catch_up_on_groups(session: &mut Session, named: &[String]) -> anyhow::Result<()> {
+    for contact in named {
+        let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
+        if conversation.group.is_some() {
+            return super::mail::fetch(session).map(drop);
+        }
+    }
+    Ok(())
 }
 
 /// A mistyped name must stop the send before anyone has it, or a second try would repeat it.
