@@ -103,6 +103,16 @@ fn a_restored_app_has_its_groups_and_learns_who_was_removed_since() -> Result<()
 }
 
 #[test]
+fn the_first_private_message_to_a_fellow_member_has_its_senders_name() -> Result<()> {
+    let mut town = Town::new()?;
+    let [mut ana, mut ben, _cai] = family(&mut town)?;
+    ana.deliver(FAMILY, text("For all"))?;
+    ana.deliver("Ben", text("Only for you"))?;
+    assert_eq!(ben.open(&ana.card()?)?.claimed_name.as_deref(), Some("Ana"));
+    Ok(())
+}
+
+#[test]
 fn a_group_that_takes_a_contacts_name_gets_none_of_their_mail() -> Result<()> {
     let mut town = Town::new()?;
     let ((mut ana, ben), mut cai) = (town.friends()?, town.settle("Cai", "west")?);

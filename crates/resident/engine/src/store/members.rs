@@ -42,6 +42,14 @@ impl Store {
         self.rows(sql, [], |row| row.try_into())
     }
 
+    /// Whether they share a group with the resident, and no private message is known to have passed between the two.
+    pub fn is_only_fellow_member(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM contact WHERE key = ?1 AND cleared = 0
+            AND EXISTS (SELECT 1 FROM member WHERE key = ?1) AND NOT EXISTS (
+                SELECT 1 FROM message WHERE contact = ?1 AND group_key IS NULL AND state IN ('delivered', 'received'))";
+        Ok(self.value::<bool>(sql, [hex::encode(key.0)])?.is_some())
+    }
+
     pub fn copies(&self, message: i64) -> rusqlite::Result<Vec<SentCopy>> {
         let sql =
             "SELECT label, unhex(member), state NOT IN ('waiting', 'saved', 'delivered') AND NOT is_resent
