@@ -109,6 +109,26 @@ for (const [column, locale] of LANGUAGES.entries()) {
       await inspect("items");
     });
 
+    await step("she can end a call for supplies that she has cleared from her own phone", async () => {
+      const cai = await cove.startApp("Cai");
+      const need = () => JSON.parse(cove.script("Cai", "family")).need?.text;
+      cove.script("Ana", "check-in", "--to", "Cai", "--supplies", "--until", "delivered", "water");
+      assert.equal(need(), "water");
+      await ana.sees("water", t("Delivered"));
+      await ana.press(t("Contact details"));
+      await open("Clear messages", "Clear this conversation?");
+      await submit("Clear this conversation?", "Clear");
+      await ana.click(ana.page.locator("#back"));
+      await open("I’m safe", "Tell your family");
+      await ana.press(t("Did you ask for supplies earlier?"));
+      await ana.click(ana.dialog.getByLabel(t("I no longer need supplies")));
+      await submit("Tell your family");
+      await row("Cai", t("Delivered")).waitFor();
+      assert.equal(need(), undefined);
+      await cai.stop();
+      await ana.press("Cai");
+    });
+
     await step("with no gateway, a call for supplies is replaced only when she says so", async () => {
       await cove.stopNodes();
       const replaced = ana.thread.getByRole("listitem").filter({ hasText: t("Replaced") });

@@ -243,6 +243,11 @@ export default {
     "这条取代我之前的物资请求",
   ],
   "I no longer need supplies": ["Ya no necesito provisiones", "Mwen pa bezwen pwovizyon ankò", "我不再需要物资"],
+  "Did you ask for supplies earlier?": [
+    "¿Pidió provisiones antes?",
+    "Èske ou te mande pwovizyon anvan?",
+    "您之前请求过物资吗？",
+  ],
   "What, and where?": ["¿Qué y dónde?", "Kisa, ki kote?", "需要什么，在哪里？"],
   "Where are you?": ["¿Dónde está?", "Ki kote ou ye?", "你在哪里？"],
   "Who should hear that you are safe?": [

@@ -33,6 +33,14 @@ export async function showCheckIn(also) {
   for (let it = 1; it <= MOST_PEOPLE; it++) count.append(el("option", { value: String(it) }, people(it)));
   const words = el("input", { dir: "auto", autocomplete: "off" });
   const [replacesNeed, needBox, risk] = [el("input", { type: "checkbox" }), el("div"), el("p", { className: "note" })];
+  // Her readers may hold a call for supplies that this app has forgotten, by an erasure or a restore.
+  const showNeedBox = () => {
+    isNeedRecalled = true;
+    adjust();
+    replacesNeed.focus();
+  };
+  const recallNeed = button(t("Did you ask for supplies earlier?"), showNeedBox, "plain");
+  let isNeedRecalled = false;
   const unagreed = () => list.chosen().filter((it) => it.consent === "awaits_us");
   /** @type {Set<string>} Another try repeats none that went. */
   const sent = new Set();
@@ -68,12 +76,14 @@ export async function showCheckIn(also) {
     el("fieldset", {}, el("legend", {}, t("Send to")), ...list.elements),
     el("div", { className: "beside" }, field(t("How many of you?"), count)),
     field(t("Words (optional)"), words),
+    recallNeed,
     risk,
   ];
   const body = form(fields, t("Send"), submit);
   const adjust = () => {
     const keys = list.chosen().map((it) => it.key);
-    needBox.hidden = !relatives.some((it) => it.our_need && keys.includes(it.conversation.key));
+    needBox.hidden = !isNeedRecalled && !relatives.some((it) => it.our_need && keys.includes(it.conversation.key));
+    recallNeed.hidden = !needBox.hidden;
     const label = supplies.checked ? t("This replaces my earlier call for supplies") : t("I no longer need supplies");
     if (needBox.textContent !== label) fill(needBox, choice(replacesNeed, label));
     words.placeholder = supplies.checked ? t("What, and where?") : t("Where are you?");
