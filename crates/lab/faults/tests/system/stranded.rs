@@ -118,3 +118,9 @@ fn a_restored_apps_first_text_after_a_restart_follows_its_last() {
 fn a_brief_restart_makes_no_text_overdue_early() {
     play_open("96001773");
 }
+
+/// Its number fits a gap of the life before the restore.
+#[test]
+fn a_restored_apps_text_by_radio_stays_below_its_confirmed_parent() {
+    play_open("97004356");
+}

@@ -149,9 +149,11 @@ impl<S: Storage> Client<S> {
     }
 
     fn stamp_for(&self, number: u32, message: &Outgoing, extras: &Extras) -> Result<Stamp, Error> {
-        // They have a parent that they have confirmed, unless they were restored.
+        // They have a parent that they have confirmed, unless they were restored. After our own restore they may have
+        // two with that number, or take a draft that has waited for one from before it.
         let states_parent = self.outbox.among(message.handle, number - 1..=number - 1).next().is_some()
             || extras.aside != Aside::default()
+            || self.was_restored()
             || self.radio_wait(message.to_home).is_none();
         Ok(self.naming_of(message).stamp(
             number,

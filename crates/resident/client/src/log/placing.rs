@@ -81,10 +81,21 @@ impl Log {
                 && !older_child_of(gap).is_some_and(is_restored)
                 && !lines[gap..high.max(gap)].iter().any(is_likelier)
         };
+        // A parent that is unsaid has been confirmed, so it is a message that has come. Nothing will prove which,
+        // so its child takes no gap above any of them. An app that was told of its restore states its parents.
+        let may_be_unsaid = |it: &Line| {
+            come.parent.is_none()
+                && !come.is_former
+                && it.may_hold(number - 1, None)
+                && it
+                    .come()
+                    .is_some_and(|it| it.restored_at.is_none() || !come.written.is_likely_before(&it.written))
+        };
+        let below_unsaid = (low..high).rfind(|&it| may_be_unsaid(&lines[it])).map_or(low, |it| it + 1);
         let gaps = (low..lines.len().min(high + 1)).filter(|&it| lines[it].is_gap());
         let mut fitting = gaps.clone().filter(|&it| lines[it].may_hold(number, new.mark));
         let proven = fitting.clone().find(|&it| lines[it].offset() == new.offset());
-        if let Some(gap) = proven.or_else(|| fitting.find(|&it| may_lead_to(it))) {
+        if let Some(gap) = proven.or_else(|| fitting.find(|&it| it >= below_unsaid && may_lead_to(it))) {
             return Spot::In(gap);
         }
         let is_twin = |it: &Line| it.come().is_some() && (it.mark, it.name) == (new.mark, new.name);
@@ -95,14 +106,7 @@ impl Log {
             return Spot::Before(high);
         }
 
-        // A parent that is unsaid has been confirmed, so it is a message that has come.
-        let may_be_unsaid = |it: &Line| {
-            come.parent.is_none()
-                && !come.is_former
-                && it.may_hold(number - 1, None)
-                && it.come().is_some_and(|it| !come.written.is_likely_before(&it.written))
-        };
-        let low = (low..high).rfind(|&it| may_be_unsaid(&lines[it])).map_or(low, |it| it + 1);
+        let low = below_unsaid;
         let is_awaited = |it: usize| {
             lines[it].first > number && lines[it].expiry().is_some() && older_child_of(it).is_none()
         };
@@ -113,12 +117,15 @@ impl Log {
                 && (it.restored_at != come.restored_at || it.is_former)
                 && is_clearly_older(&come, it)
         };
-        let may_follow = |it: &Line| {
+        let may_follow = |index: usize| {
+            let it = &lines[index];
+            // A gap that begins after a restore is of the same life as the message that it leads to.
+            let is_of_its_life = |child: &&Come| !it.is_gap() || child.restored_at <= Some(it.first);
             (it.last + 1 < number && !it.is_divider() || it.may_hold(number - 1, come.parent))
-                && !it.come().is_some_and(is_of_later_life)
+                && !child_of(index).filter(is_of_its_life).is_some_and(is_of_later_life)
         };
         let has_parent = parent.is_some_and(|it| lines[it].come().is_some());
-        let low = (low..high).rfind(|&it| !has_parent && may_follow(&lines[it])).map_or(low, |it| it + 1);
+        let low = (low..high).rfind(|&it| !has_parent && may_follow(it)).map_or(low, |it| it + 1);
         let is_later = |it: &Come| come.written.is_likely_before(&it.written) || is_clearly_older(&come, it);
         let index = (low..high).find(|&it| lines[it].come().is_some_and(is_later)).unwrap_or(high);
         Spot::Before(self.above_lead_in(index, low, new))

@@ -190,3 +190,71 @@ fn a_restored_reader_puts_a_held_up_copy_by_its_date_or_by_the_text_that_it_foll
         assert_eq!((screen, dividers), (["one", "two", "four"].map(String::from).into(), 0), "{sender_s}");
     }
 }
+
+/// Takes the text off the air.
+fn send_and_hold(world: &mut World, text: &str) -> Parcel {
+    world.send(A, B, text);
+    world.take_air().into_iter().rfind(Parcel::is_message).expect("the text has left")
+}
+
+/// The texts lie on a node that is down, while a draft of the next start waits for room. It goes once they are confirmed.
+fn follow_once_confirmed(world: &mut World, texts: &[Parcel], draft: &str) {
+    world.restart(A);
+    world.write(A, B, Class::Normal, draft.as_bytes(), Draft::DEFAULT_LIFETIME);
+    let calm = std::mem::replace(&mut world.outlook, BUSY);
+    let admission = world.step(A);
+    world.outlook = calm;
+    world.wait(secs(10));
+    texts.iter().for_each(|text| _ = world.hand(B, &Parcel { written: world.now, ..text.clone() }));
+    world.wait(secs(60));
+    world.air.retain(|parcel| !parcel.is_message());
+    world.flush();
+    assert!(world.history(A).iter().any(|event| matches!(event, harbor_client::Event::Delivered { .. })));
+    admission.into_iter().for_each(|answer| world.tell(A, answer));
+    world.pump(A);
+    world.flush();
+}
+
+fn texts_on_screen(world: &World) -> Vec<String> {
+    world.screen(B, A).into_iter().filter(|line| line != "?").collect()
+}
+
+/// The phone's fifth text has a gap above it that would fit the laptop's third, whose parent is confirmed.
+#[test]
+fn a_text_by_radio_takes_no_place_in_another_lifes_gap_above_its_confirmed_parent() {
+    for is_told in [true, false] {
+        let mut world = World::on_devices(0);
+        let backup = world.backup(A);
+        let [first, second] = ["1", "2"].map(|text| send_and_hold(&mut world, text));
+        world.restart(A);
+        let [.., fifth] = ["3", "4", "5"].map(|text| send_and_hold(&mut world, text));
+        world.wait(secs(10));
+        world.restore(A, backup, is_told);
+        let texts = ["one", "two"].map(|text| send_and_hold(&mut world, text));
+        [first, second, fifth].iter().for_each(|parcel| _ = world.hand(B, parcel));
+        follow_once_confirmed(&mut world, &texts, "three");
+        assert_eq!(texts_on_screen(&world), ["1", "2", "5", "one", "two", "three"], "{is_told}");
+    }
+}
+
+#[test]
+fn a_draft_that_waited_stays_below_a_parent_that_was_held_up_after_a_restore() {
+    let mut world = World::on_devices(0);
+    set_clock(&mut world, A, -4 * DAY_S);
+    world.restore(A, world.backup(A), true);
+    let first = send_and_hold(&mut world, "first");
+    follow_once_confirmed(&mut world, &[first], "second");
+    assert_eq!((world.screen(B, A), world.dividers(B)), (IN_ORDER.map(String::from).into(), 0));
+}
+
+#[test]
+fn a_forgotten_text_does_not_come_between_a_later_life_and_its_gap() {
+    let mut world = World::on_devices(0);
+    let backup = world.backup(A);
+    let [first, .., fifth] = ["1", "2", "3", "4", "5"].map(|text| send_and_hold(&mut world, text));
+    world.wait(secs(10));
+    world.restore(A, backup, true);
+    let [one, two, three] = ["one", "two", "three"].map(|text| send_and_hold(&mut world, text));
+    [first, one, three, fifth, two].iter().for_each(|parcel| _ = world.hand(B, parcel));
+    assert_eq!(texts_on_screen(&world), ["1", "5", "one", "two", "three"]);
+}
