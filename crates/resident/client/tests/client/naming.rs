@@ -57,6 +57,7 @@ fn a_call_for_a_far_desk_carries_the_name() {
 fn a_far_desk_gets_the_name_from_a_near_one_though_the_phone_has_died() {
     for order in [[NEAREST, FARTHEST], [FARTHEST, NEAREST]] {
         let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
+        world.outlook = BUSY;
         let call = press(&mut world, draft(1, "help"));
         assert_eq!(call.overhead("help"), 34);
         for who in order {
@@ -72,11 +73,36 @@ fn a_far_desk_gets_the_name_from_a_near_one_though_the_phone_has_died() {
 #[test]
 fn a_far_desk_that_has_asked_for_the_name_hears_of_the_next() {
     let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
+    world.outlook = BUSY;
     let call = press(&mut world, draft(1, "help"));
     world.hand(FARTHEST, &moved(&world, &call, FARTHEST));
     world.flush();
+    world.outlook = Outlook::Fast;
     assert_eq!(rename(&mut world, "Ana Reyes"), [1, 2, 3, FARTHEST]);
+    world.outlook = BUSY;
     let call = press(&mut world, CallDraft { name: "Ana Reyes".into(), ..draft(2, "the roof") });
     world.hand(FARTHEST, &call);
     assert_eq!(shown(&world, FARTHEST)[1].name.as_deref(), Some("Ana Reyes"));
+}
+
+/// No near desk is staffed, and Ana's phone dies once her call is saved.
+fn name_at_a_far_desk(outlook: Outlook) -> Option<String> {
+    let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
+    world.outlook = outlook;
+    let call = press(&mut world, draft(1, "help"));
+    world.hand(FARTHEST, &moved(&world, &call, FARTHEST));
+    shown(&world, FARTHEST).remove(0).name
+}
+
+#[test]
+fn a_call_that_passes_every_near_desk_keeps_its_name() {
+    for outlook in [Outlook::Fast, Outlook::NoPath] {
+        assert_eq!(name_at_a_far_desk(outlook).as_deref(), Some("Ana"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_issue_a_call_by_radio_that_passes_every_near_desk_keeps_its_name() {
+    assert_eq!(name_at_a_far_desk(BUSY).expect("it has no name"), "Ana");
 }

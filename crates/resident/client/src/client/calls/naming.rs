@@ -1,11 +1,12 @@
 //! Which desks know a caller's name, and how the others learn it.
 //!
-//! An app enrols only with the desks nearest its home. A call that sets out for any other carries the name. One that
-//! goes on to another gets it as a remark from a desk that knows it, or else from the caller when she is asked.
+//! An app enrols only with the desks nearest its home. A call carries the name unless it sets out for one of those by radio.
+//! If it then goes on to another, that gets it as a remark from a desk that knows it, or else from the caller when she is asked.
 
 use std::collections::BTreeSet;
 
 use harbor_bundle::Mailbox;
+use harbor_bundle::app::Outlook;
 use harbor_calls::Call;
 use harbor_region::{Desk, NodeId};
 
@@ -30,6 +31,12 @@ impl<S: Storage> Client<S> {
         homes.sort_by_cached_key(|&home| km(home).to_bits());
         homes.truncate(if homes.len() > FEW_DESKS { NEAR_DESKS } else { FEW_DESKS });
         self.desks().iter().filter(move |desk| homes.contains(&desk.home))
+    }
+
+    /// Those for whom a call may leave the name out. It may go on to a far desk, so that is only to spare the air.
+    pub(super) fn desks_needing_no_name(&self, outlook: Outlook) -> Vec<Mailbox> {
+        let may_omit = matches!(outlook, Outlook::Slow { .. }) || self.homes_of_desks().len() <= FEW_DESKS;
+        self.near_desks().filter(|_| may_omit).map(Mailbox::of).collect()
     }
 
     fn homes_of_desks(&self) -> BTreeSet<NodeId> {

@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::Position;
 
@@ -52,13 +53,18 @@ impl<S: Storage> Client<S> {
         call.sealed.is_none() || outward.zip(self.call_key()).is_some_and(|(it, key)| it.call_key != key)
     }
 
-    pub(super) fn seal_calls(&mut self, now: Instant, nearest: Mailbox) -> Result<(), Error> {
+    pub(super) fn seal_calls(
+        &mut self,
+        now: Instant,
+        nearest: Mailbox,
+        outlook: Outlook,
+    ) -> Result<(), Error> {
         let waiting = self.calls.own.values().filter(|call| self.wants_sealing(call));
         let waiting = Vec::from_iter(waiting.map(|call| call.draft.id));
         let Some(call_key) = self.call_key().filter(|_| !waiting.is_empty()) else { return Ok(()) };
         let Some(opening) = self.opening(call_key)? else { return Ok(()) };
         let may_have_forgotten = self.may_have_forgotten_calls(now)?;
-        let near = Vec::from_iter(self.near_desks().map(Mailbox::of));
+        let near = self.desks_needing_no_name(outlook);
         self.edit_calls(
             |call| waiting.contains(&call.draft.id),
             |client, call| {
