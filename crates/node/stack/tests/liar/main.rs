@@ -217,6 +217,18 @@ fn a_neighbour_hears_none_of_our_news_and_draws_none_of_our_mail_whatever_it_say
 
 #[test]
 fn a_neighbours_flood_leaves_our_own_mail_its_share_of_the_air_and_the_stores() {
+    // The flood may spend duty that we have yet to want, and ours goes first when that comes back.
+    write_through_a_flood(5, HOUR_S);
+}
+
+#[test]
+#[should_panic(expected = "Normal of")]
+fn known_issue_a_neighbours_flood_holds_up_no_text_of_ours_for_half_an_hour() {
+    write_through_a_flood(2, HOUR_S / 2);
+}
+
+/// Every two minutes Ann sends an emergency and so many texts.
+fn write_through_a_flood(texts: usize, text_limit_s: u64) {
     for seed in SEEDS {
         let (mut net, mut rng) = (Net::new(seed, true), ChaCha8Rng::seed_from_u64(seed));
         let kinds = [&[Kind::Emergency][..], &[Kind::Normal], &Kind::ALL[..5]][seed as usize % 3];
@@ -240,7 +252,7 @@ fn a_neighbours_flood_leaves_our_own_mail_its_share_of_the_air_and_the_stores() 
                 flood += 1;
             }
             net.run(120);
-            for kind in [Kind::Emergency].into_iter().chain([Kind::Normal; 5]) {
+            for kind in [Kind::Emergency].into_iter().chain(vec![Kind::Normal; texts]) {
                 let sent = envelope(&mut rng, bobs(), kind);
                 net.submit(ANN, sent.clone());
                 own.push((net.now, sent));
@@ -256,8 +268,7 @@ fn a_neighbours_flood_leaves_our_own_mail_its_share_of_the_air_and_the_stores() 
         let taken = net.overheard.iter().filter(|event| matches!(event, Event::Handed(_))).count();
         assert!((flood / 4..flood).contains(&taken), "seed {seed}: {taken}");
         for (sent_at, sent) in own {
-            // The flood may spend duty that we have yet to want, and ours goes first when that comes back.
-            let limit = Duration::from_secs(if sent.kind == Kind::Emergency { 30 } else { HOUR_S });
+            let limit = Duration::from_secs(if sent.kind == Kind::Emergency { 30 } else { text_limit_s });
             let wait = delivery(&net, &sent).map(|at| at - sent_at);
             assert!(
                 wait.is_some_and(|wait| wait < limit),
