@@ -214,3 +214,19 @@ fn mail_finds_an_evacuee_by_way_of_the_refuge_when_her_whole_county_is_gone() ->
     assert_eq!(state.texts("eve", &ana)?, ["where"]);
     Ok(())
 }
+
+#[test]
+fn a_dispatcher_at_a_host_is_told_that_calls_may_be_waiting_at_home() -> Result<()> {
+    let state = State::new()?;
+    let key = state.settle("maria", COAST)?.parse::<harbor_client::PrintedCard>()?.card.key.0;
+    state.sign(COAST, |plan| {
+        plan.serial += 1;
+        plan.region.desks.push(Desk { name: "Maria".into(), key, home: NodeId(0) });
+    })?;
+    state.app("maria", "--region coast card")?;
+    let _running = [state.start(HILLS)?, state.stay("maria", HILLS)?];
+    let output = state.attempt("maria", "calls")?;
+    assert_eq!(output.status.code(), Some(6));
+    assert!(String::from_utf8(output.stderr)?.contains("in another county"));
+    Ok(())
+}

@@ -108,6 +108,9 @@ pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<E
     } else if matches!(exit, Exit::Done) && session.status().gateway.is_none() {
         crate::output::complain("No gateway is in reach, so newer calls may be waiting.");
         exit = Exit::TimedOut;
+    } else if matches!(exit, Exit::Done) && session.status().host.is_some() {
+        crate::output::complain("This gateway is in another county, so newer calls may be waiting in yours.");
+        exit = Exit::TimedOut;
     }
     let mut calls = Vec::new();
     for skip in (0..).step_by(PAGE_ROWS) {
