@@ -160,3 +160,26 @@ fn known_issue_a_file_that_is_too_large_for_the_air_abroad_is_refused() {
 fn known_issue_a_neighbours_oversized_file_holds_up_none_of_ours() {
     small_file_behind_an_oversized_one("abbb");
 }
+
+/// Ann writes to Bob, who is away. Cai's text from a third county is then to wait for him at the same gateway.
+fn text_waits_abroad_beside_a_flood_of(texts: u32) {
+    let mut story = story("abc", [0, 1], &[(0, 1, WIFI), (1, 2, WIFI)], &[]);
+    story.region.nodes[1].storage_bytes = 1 << 20;
+    story.at(5, Action::Move { resident: BOB, node: None });
+    (0..texts).for_each(|count| _ = story.send(10 + u64::from(count), [ANN, BOB], 4000));
+    story.send(600, [CAI, BOB], 4000);
+    story.at(HOUR_S, Action::Kill(vec![NodeId(2)]));
+    story.go(HOUR_S + 60, BOB, 1);
+    story.play(4 * HOUR_S, &["unshown=0"]);
+}
+
+#[test]
+fn a_gateway_keeps_mail_from_two_neighbours() {
+    text_waits_abroad_beside_a_flood_of(10);
+}
+
+#[test]
+#[should_panic(expected = "unshown is 1")]
+fn known_issue_a_gateway_keeps_mail_from_one_neighbour_while_another_floods_it() {
+    text_waits_abroad_beside_a_flood_of(200);
+}

@@ -135,3 +135,25 @@ fn mail_and_notes_that_reach_different_remnants_of_a_county_meet_at_its_refuge()
     story.send(1500, [CAI, BOB], 60);
     story.settles_by(2 * HOUR_S);
 }
+
+fn texts_find_a_crowd_within_an_hour(has_revoked_a_node: bool) {
+    let mut story = Story::new([3, 0], &[(0, 1, WIFI), (0, 2, WIFI), (3, 4, WIFI)], &[&[2, 3]]);
+    story.counties = ["coast", "coast", "coast", "hills", "hills"].map(String::from).into();
+    story.region.nodes[1].revoked = has_revoked_a_node;
+    story.region.channels[0].duty = 0.02;
+    story.crowd = vec![0; 300];
+    (3..303).for_each(|who| story.go(10, ResidentId(who), 4));
+    (3..303).step_by(30).for_each(|who| _ = story.send(60, [BOB, ResidentId(who)], 60));
+    story.play(HOUR_S, &["unshown=0"]);
+}
+
+#[test]
+fn texts_soon_find_a_crowd_abroad_by_a_scarce_radio() {
+    texts_find_a_crowd_within_an_hour(false);
+}
+
+#[test]
+#[should_panic(expected = "unshown is")]
+fn known_issue_texts_soon_find_a_crowd_abroad_whose_county_has_revoked_a_node() {
+    texts_find_a_crowd_within_an_hour(true);
+}
