@@ -131,6 +131,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
+- [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
