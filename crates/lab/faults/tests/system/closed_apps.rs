@@ -200,3 +200,25 @@ fn known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again() {
         assert!(shown_s < at_s + HOUR_S, "the text waits for a probe");
     }
 }
+
+/// Its origin misses the news. One text goes as a probe, and Ann's closed app can't say that it was answered.
+#[test]
+#[should_panic(expected = "the others wait for a later probe")]
+fn known_issue_a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again() {
+    let last_shown_s = |is_origin_off| {
+        let mut story = Story::new([0, 2], &[(0, 1, FIBER)], &[&[1, 2]]);
+        close(&mut story, 30, BOB);
+        (60..63).for_each(|at_s| _ = story.send(at_s, [ANN, BOB], 40));
+        close(&mut story, 70, ANN);
+        if is_origin_off {
+            story.outage(0, [150, 195]);
+        }
+        restart(&mut story, 150, &[2], StartDisk::Empty);
+        story.go(225, BOB, 2);
+        let history = story.play(12 * HOUR_S, &["unshown=0"]).history;
+        history.iter().rfind(|it| matches!(it.what, What::Shown { .. })).expect("a text").at.as_secs()
+    };
+    assert!(last_shown_s(false) < 900, "the control");
+    let shown_s = last_shown_s(true);
+    assert!(shown_s < 900, "the others wait for a later probe, at {shown_s} s");
+}
