@@ -133,6 +133,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
+- [checks/changed-tests-and-names](checks/changed-tests-and-names.md): A model's rulings on the tests changed since 0.4.0, and a call that lost its name
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
 - [groups](groups.md): Why a group is a copy for each member, how its lists come to agree, and check-ins across the radios
