@@ -130,6 +130,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
+- [checks/family-and-groups](checks/family-and-groups.md): What a model found in check-ins, groups and the longer lifetime
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`

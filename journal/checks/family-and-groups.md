@@ -1,0 +1,33 @@
+# Check-ins, groups and the lifetime
+
+A model that wrote none of this tried it on real processes, by script and in browsers. It found no loss, and four wrong answers.
+
+| what was wrong | cause | outcome |
+| --- | --- | --- |
+| A script's text to a group went to a member who had been removed | `send` did not collect mail, so the word stayed at the gateway | It collects first. `removed_member_gets_scripts_text` |
+| The first private message to a fellow member came from "Unknown" | A receipt for the group's mail counted as an answer | Only private mail counts. A test in the desktop's `groups.rs` |
+| After clearing a conversation or restoring a backup, she could not end a call for supplies on the page | The box was offered only while her own history had the call | She can always ask for the box. A step in `family.test.js` |
+| Someone who has blocked a member doesn't hear that he has removed another | A change goes only from its author, and a block discards it. The lists agree after the group's next message | Open. `removal_by_blocked_member_unheard` |
+
+For the last, taking a blocked member's changes would let him put names on her screen, and having every member pass each change on costs the square of the group's size. Taking only his removals may do, and was not tried.
+
+## What held
+
+- Check-ins to strangers, across a block, and after a restore of either end. A reader who restores an old backup sees again a need that has ended since, with its age.
+- If she cancels a check-in that has replaced another, neither goes. Both are marked, and the guide now says so.
+- A group of 32, and the refusal of a 33rd. Four changes made with no gateway by members who run only scripts, and changes on two gateways that were up in turn, each ended in one list.
+- A 7 MB file to a group with one member beyond a radio. His copy was refused and left no gap, and **Send again** tried only him.
+- Groups on prepared and walk-up phones, in Chromium and Firefox. That is now `phones/groups.test.js`.
+- An upgrade from 0.4.0 with a saved text, a waiting one and a walk-up agreement on their way. The lines of `send` and `list` keep all their fields.
+- A walk-up phone's first text in Spanish, Haitian Creole and Chinese. Only English has a test of that.
+- With 14 days, a text, a check-in and a post had no label at 71 hours and "Not confirmed yet" at 73. The text and the post arrived on day 13, and what was not collected had expired by 338 hours. `long_lifetime_unconfirmed` keeps part of that.
+  The app was closed at each step. One that stayed open showed neither the label nor the expiry, probably because libfaketime does not reach the clock that it counts by, so that case is untried on real processes.
+- 150 fault seeds from 98480001.
+
+In `check-ins`, played to 1,600 s, the p99 across the radios was 1,036 s with seed 7411 and 933 s with seed 7412. In both, over half of those senders had no "Delivered" by then.
+
+## Proofs and changed tests
+
+Both rows on groups in docs/limits.md stand. The second does not cover the open bug, as there the word does reach the app.
+
+The tests that changed with walk-up texts and names are as strict as before: each side is still refused until it has agreed. The test of agreements that cross has no successor, as none is sent now.
