@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [outside-check](outside-check.md): The check of the promises from outside
 - [separate-machines](separate-machines.md): Real power losses and partitions
 - [bench](bench.md): Measuring acceptance on a slow disk
+- [hurricane](hurricane.md): Whole runs at 5,000 nodes, a node's memory and the tools at that size
 - [scale](scale.md): What breaks first at 5,000 nodes
 - [baseline](baseline.md): The first version that kept the promises
 - [releases](releases.md): Each release against the one before

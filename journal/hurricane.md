@@ -1,5 +1,57 @@
 # A hurricane: 5,000 nodes and 500,000 residents
 
+[large-routes.md](large-routes.md) has the search and the news, and [enrolment.md](enrolment.md) the desks. This file has the whole runs, a node's memory and the tools.
+
+## In the simulator
+
+These are `harbor scenario storm --nodes 5000 --seed 7401`, with 3.06 million messages, on `sx1262` at 23e699d3. The machine had 32 idle cores. Each run was stopped after about 570 s, so **none reached its end**. No promise was broken by then.
+
+| | threads | reached second | CPU, s | GiB | emergencies' p50, p99 and slowest, s | target for the p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| One region | 32 | 396 | 6,082 | 20.7 | 1.4, 18.1, 44 | 9 |
+| With `--satellites 0.1` | 16 | 332 | 5,229 | 19.2 | 1.1, 4.9, 8.9 | 4 |
+| And `--counties 12` | 16 | 371 | 5,359 | 16.5 | 1.2, 7.6, 27 | 1.25 times the row above |
+
+All three miss. With only the emergencies, the first took 13.1 s and the counties 1.09 times, so thinned runs misled us. The study of 0.4.0 gave 11.3 s, also thinned.
+In the first run, only four messages settled between seconds 356 and 389, though the fiber was back and 175,750 were left. That was not traced.
+
+The simulator kept 10.6 cores busy, and misses its 6 minutes. At 1,000 nodes to second 60, with the making of the apps, it took 35, 39 and 36 s, against 87, 92 and 85 s for 65edf1cf in turn with it.
+
+## A radio node's memory
+
+This is an idle node with a plan of 5,000, four seconds after its start.
+
+| build | peak heap, MB | own pages, MB | pages of files, MB |
+| --- | --- | --- | --- |
+| 65edf1cf | 11.6 | 12.9 | 20.0 |
+| With one copy of the plan | 6.3 | 8.7 | 18.2 |
+| That as a program with only `harbor node`, built for size | | 7.8 | 9.6 |
+
+The plan was in memory three times. Sharing the daemon's copy saved 2.8 MB, and reading only the channels for a retuning saved about 3. Boxing a modem's wiring saved 0.4.
+The kernel maps a program in runs of 64 kB, and a node's code lies all over ours, so the file's pages alone are over the target of 16 MiB.
+The last row is 17.4 MB in all, and 12.4 with 1,000 nodes. It was a trial, and no such program is shipped.
+
+## Health
+
+Each linked node flooded a report every minute, so a link's share grew with the region. A report that is no news now goes once in as many minutes as there are thousands of nodes.
+We ruled out keeping only the nearest thousand reports, as a watch at one gateway would lose the rest. Every gateway therefore still holds a report of each node.
+
+With one node overdue, the watch asked every gateway for all reports every 10 s. By count, that is about 200 MB at this size. It now asks only those that its source doesn't hear by link. It has not been timed at 5,000 nodes.
+
+## The tools
+
+The machine was busy, except for `report`.
+
+| | 1,000 nodes | 5,000 nodes |
+| --- | --- | --- |
+| `region import` | 0.1 s | It was refused. The draft now has two channels with a seam |
+| `region sign` | 0.6 s and 157 MB of files | 2.0 s and 83 MB |
+| `report` | | 46 s, for 3 million messages |
+| `plan`, laying out the designs | 47 s, and 21 s once far channels are passed over | 94 s |
+| `plan` in all | Stopped after 28 minutes, in its last storm | Stopped after 50 minutes and 17 GiB, in its first two trials |
+
+So `plan` is not usable at 5,000 nodes. Each trial ran on one thread, and a sample showed route search on top. The likely cause is that a design has thousands of small channels, where the search gains by passing large ones whole.
+
 ## On real processes
 
 ### The question for several machines
