@@ -61,3 +61,21 @@ That left files for only one thread of apps, which had submitted 51,000 of about
 
 So one machine can't say whether 5,000 real nodes keep every promise through the whole burst, with some losing power at its peak. A kill on one machine also keeps unsynced writes.
 The study's estimate is 57 busy cores for the nodes and 12 for the apps. The smallest set with headroom is eleven machines of 8 cores for the nodes, and three for the apps.
+
+### The run
+
+It had 5,001 nodes on eleven machines of 8 cores, with seed 7401. The limit on open files allowed three threads of apps on a machine, so five small machines were added for those.
+Two machines lost power at seconds 127 and 130, with 910 nodes between them, and were started again 10 s later.
+
+Two earlier tries never reached time zero, as the same 317 apps did not attach. The range of ports had one that another program was listening on, and with another range all attached. `harbor run` had called every node up, and named no cause.
+
+| when it was stopped, at second 907 | |
+| --- | --- |
+| Promises | None was broken, but the story was unfinished |
+| Sent, and refused | 3,061,486 and 12,101. Of those, 69 needed no radio |
+| **Saved and not yet shown** | **457,724** |
+| Emergencies across the radios, p50 and p99 | 4.4 and 115 s, with the outages |
+| The largest node | 182 MB |
+
+The nodes' machines were too small for the burst, with loads of 50 to 90. But they were half idle at the end, with the fiber back for almost ten minutes, so that doesn't explain the backlog.
+The simulator had only 140,000 unshown by second 396, without satellites. The cause was not traced, and the run's record was not kept.
