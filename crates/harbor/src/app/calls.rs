@@ -102,14 +102,13 @@ fn outcome(message: &Message, goal: Goal) -> Exit {
 
 /// In order of writing.
 pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<Exit> {
-    // No call follows a dispatcher abroad, so there is nothing to wait for there.
-    let mut exit = if session.status().host.is_some() { Exit::Done } else { super::mail::fetch(session)? };
+    let mut exit = super::mail::fetch(session)?;
     if super::mail::tell_if_displaced(session) {
         exit = Exit::TimedOut;
     } else if matches!(exit, Exit::Done) && session.status().gateway.is_none() {
         crate::output::complain("No gateway is in reach, so newer calls may be waiting.");
         exit = Exit::TimedOut;
-    } else if session.status().host.is_some() {
+    } else if matches!(exit, Exit::Done) && session.status().host.is_some() {
         crate::output::complain("This gateway is in another county, so newer calls may be waiting in yours.");
         exit = Exit::TimedOut;
     }

@@ -172,6 +172,12 @@ fn is_full_desk(status: &Status) -> bool {
     status.leaves_emergencies && status.me.as_ref().is_some_and(|me| me.is_desk)
 }
 
+/// A desk's calls reach neither a full device nor another county.
+fn can_finish_collecting(status: &Status) -> bool {
+    let is_desk_abroad = status.host.is_some() && status.me.as_ref().is_some_and(|me| me.is_desk);
+    !is_full_desk(status) && !is_desk_abroad
+}
+
 fn collect(session: &mut Session) -> anyhow::Result<Exit> {
     if !session.is_passing() {
         return Ok(Exit::Done);
@@ -183,7 +189,7 @@ fn collect(session: &mut Session) -> anyhow::Result<Exit> {
     let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
     while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
     let gives_up = Instant::now() + LONGEST_COLLECTION;
-    while !is_full_desk(session.status()) && !session.call::<bool>(&Command::Collect)? {
+    while can_finish_collecting(session.status()) && !session.call::<bool>(&Command::Collect)? {
         if Instant::now() > gives_up || !await_gateway(session)? {
             return Ok(timed_out());
         }
