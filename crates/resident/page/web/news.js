@@ -77,10 +77,10 @@ function watchLink(isAttached, graceMs) {
 }
 
 export const tellNews = coalesced(async () => {
-  const { revision, attention, me, gateway, network, leaves_emergencies } = status();
+  const { revision, attention, me, gateway, host, network, leaves_emergencies } = status();
   const count = attention.unread ? `(${attention.unread}) ` : "";
   [isDesk, ownName] = [Boolean(me?.is_desk), me?.name ?? ""];
-  const getsCalls = Boolean(gateway) && !me?.is_listed_elsewhere && !leaves_emergencies;
+  const getsCalls = Boolean(gateway) && !host && !me?.is_listed_elsewhere && !leaves_emergencies;
   watchLink(getsCalls, network.pace === "displaced" ? 0 : OFFLINE_GRACE_MS);
   if (!isDeaf) document.title = `${awaitsPerson() ? `${t("Emergency")}! ` : ""}${count}${me?.name} · Harbor Reach`;
   navigator.setAppBadge?.(attention.unread).catch(() => {});
