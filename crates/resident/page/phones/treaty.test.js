@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
 
 import { HARBOR } from "../browser/programs.js";
+import { LAPTOP, Screen, launch } from "../browser/screen.js";
 import { County, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { PREPARED, Website } from "./website.js";
@@ -70,4 +71,22 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await county.script("ben", "send", "--to", key, "Welcome home");
   await ana.openChat("Ben");
   await ana.sees("Welcome home");
+});
+
+test("a dispatcher's page at a host sounds its alarm until she is back in her county", async (context) => {
+  const card = await county.script("maria", "--region", county.plan, "init", "Maria", "quay");
+  execFileSync(HARBOR, ["region", "desk", county.path("region.toml"), "Maria", card], { stdio: "pipe" });
+  county.amend((region) => region);
+  await county.script("desk", "--region", county.plan, "publish");
+  await county.script("maria", "--region", county.plan, "card");
+  county.walkTo("ford");
+  const [browser, app] = await Promise.all([launch(), county.startLaptop("maria")]);
+  context.after(() => browser.close());
+  const maria = await Screen.open(browser, app.link, LAPTOP);
+  await maria.isTold(/You are in “Marsh”/);
+  await maria.page.waitForFunction(() => document.title.startsWith("No calls can reach this desk"));
+  await maria.isSignalled(/siren/);
+
+  county.walkTo("quay");
+  await until(async () => !(await maria.page.title()).startsWith("No calls"));
 });
