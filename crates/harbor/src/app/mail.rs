@@ -161,21 +161,20 @@ fn timed_out() -> Exit {
 pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
     let exit = collect(session)?;
-    if is_full_desk(session.status()) {
+    if is_desk(session.status()) && session.status().leaves_emergencies {
         complain("This device is full, so no calls can reach this desk. Free some room.");
         return Ok(Exit::TimedOut);
     }
     Ok(exit)
 }
 
-fn is_full_desk(status: &Status) -> bool {
-    status.leaves_emergencies && status.me.as_ref().is_some_and(|me| me.is_desk)
+fn is_desk(status: &Status) -> bool {
+    status.me.as_ref().is_some_and(|me| me.is_desk)
 }
 
 /// A desk's calls reach neither a full device nor another county.
 fn can_finish_collecting(status: &Status) -> bool {
-    let is_desk_abroad = status.host.is_some() && status.me.as_ref().is_some_and(|me| me.is_desk);
-    !is_full_desk(status) && !is_desk_abroad
+    !(is_desk(status) && (status.leaves_emergencies || status.host.is_some()))
 }
 
 fn collect(session: &mut Session) -> anyhow::Result<Exit> {
