@@ -9,7 +9,7 @@ Any dispatcher can open any ticket. All that a desk gains by an enrolment is the
 
 ## The options
 
-The pairs are counted from the plan, with three dispatchers at a desk. Only the last option was built.
+The pairs are counted from the plan, with three dispatchers at a desk. The last option was built first, and the product now has [a mix of it and the second](#a-call-that-passes-every-near-desk).
 
 | option | pairs | what it costs |
 | --- | --- | --- |
@@ -22,6 +22,19 @@ Three leaves every region with up to three desks exactly as it was.
 
 The first design had a hole, which showed while its tests were being written. A far desk that had once asked for the name would have kept it after she changed it, and shown the old one on a later call.
 So an app lists who was told, and tells them of each change. A restored app has lost part of that list, and one from 0.4.0 never had it, so both tell every desk.
+
+## A call that passes every near desk
+
+A call that set out by radio for a near desk left the name out, and a near desk added it to the call's value for the others. If all three were dark, a far desk showed the call with no name, and could only ask a phone that might be dead. These were weighed by reading.
+
+| option | verdict |
+| --- | --- |
+| The node that sends a call on adds the name, sealed | Any relay may send it on, so each would need every resident's sealed name |
+| The far desk asks her home for a sealed name | Her home may be as dead as her desks, and it would learn who has called |
+| Desks share the names that they hold | Every desk holds the whole region's names again |
+| With seven desks or more, every call has the name | Chosen. It costs a byte more than the name, about 10 in all, and the remark that carried names between desks is deleted |
+
+Regions with up to six desks enrol with all of them, and their calls are as short as before.
 
 ## Tickets beyond 4,096 homes
 

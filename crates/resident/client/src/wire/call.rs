@@ -153,11 +153,6 @@ pub enum Remark {
     },
     /// It came so late that a node may have sent a copy to another desk.
     Late,
-    /// The name that the holder of this ticket left out of her words, for desks that she has not enrolled with.
-    Named {
-        ticket: u64,
-        name: String,
-    },
 }
 
 /// Replies sort in the order in which they were written.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use harbor_bundle::app::Outlook;
-use harbor_client::{CallDraft, CallEvent};
+use harbor_client::CallDraft;
 use harbor_region::{Desk, Node, NodeId, NodeKind, OperatorKey, Plan, Region};
 
-use crate::calls::{draft, events, moved, press, shown};
+use crate::calls::{draft, moved, press, shown};
 use crate::world::*;
 
 const NEAREST: usize = 1;
@@ -54,31 +54,30 @@ fn a_call_for_a_far_desk_carries_the_name() {
 }
 
 #[test]
-fn a_far_desk_gets_the_name_from_a_near_one_though_the_phone_has_died() {
+fn near_and_far_desks_show_one_caller_by_name_though_the_phone_has_died() {
     for order in [[NEAREST, FARTHEST], [FARTHEST, NEAREST]] {
         let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
         world.outlook = BUSY;
         let call = press(&mut world, draft(1, "help"));
-        assert_eq!(call.overhead("help"), 34);
+        assert_eq!(call.overhead("help"), 34 + 1 + "Ana".len());
         for who in order {
             world.hand(who, &call);
             world.take_air();
+            assert_eq!(shown(&world, who)[0].name.as_deref(), Some("Ana"));
         }
-        world.sync_desks();
-        let named = CallEvent::Named { caller: shown(&world, FARTHEST)[0].caller, name: "Ana".into() };
-        assert!(events(&world, FARTHEST).any(|event| *event == named));
+        assert_eq!(shown(&world, NEAREST)[0].caller, shown(&world, FARTHEST)[0].caller);
     }
 }
 
 #[test]
-fn a_far_desk_that_has_asked_for_the_name_hears_of_the_next() {
+fn a_far_desk_that_has_shown_one_name_shows_the_next() {
     let mut world = coast([1, 2, 3, 4, 5, 6, 7]);
     world.outlook = BUSY;
     let call = press(&mut world, draft(1, "help"));
     world.hand(FARTHEST, &moved(&world, &call, FARTHEST));
     world.flush();
     world.outlook = Outlook::Fast;
-    assert_eq!(rename(&mut world, "Ana Reyes"), [1, 2, 3, FARTHEST]);
+    assert_eq!(rename(&mut world, "Ana Reyes"), [1, 2, 3]);
     world.outlook = BUSY;
     let call = press(&mut world, CallDraft { name: "Ana Reyes".into(), ..draft(2, "the roof") });
     world.hand(FARTHEST, &call);
@@ -96,13 +95,7 @@ fn name_at_a_far_desk(outlook: Outlook) -> Option<String> {
 
 #[test]
 fn a_call_that_passes_every_near_desk_keeps_its_name() {
-    for outlook in [Outlook::Fast, Outlook::NoPath] {
+    for outlook in [Outlook::Fast, Outlook::NoPath, BUSY] {
         assert_eq!(name_at_a_far_desk(outlook).as_deref(), Some("Ana"));
     }
-}
-
-#[test]
-#[should_panic(expected = "it has no name")]
-fn known_issue_a_call_by_radio_that_passes_every_near_desk_keeps_its_name() {
-    assert_eq!(name_at_a_far_desk(BUSY).expect("it has no name"), "Ana");
 }

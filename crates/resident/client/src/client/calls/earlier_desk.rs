@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_bundle::app::{Delivery, Outlook};
+use harbor_bundle::app::Delivery;
 use harbor_bundle::{Class, Envelope, Instant, Kind};
 use harbor_calls::Marks;
 use harbor_region::{Desk, NodeId, OperatorKey, Plan, Region};
@@ -39,7 +39,7 @@ fn with_a_call() -> Result<(App, App, Delivery), Error> {
         NOW,
         CallDraft { id: MessageId(1), words, name: "Ana".into(), position: None, follows: None },
     )?;
-    caller.seal_calls(NOW, desk.card().mailbox(), Outlook::Fast)?;
+    caller.seal_calls(NOW, desk.card().mailbox())?;
     let call = delivery(caller.calls.own[&0].sealed.as_ref().expect("it is sealed").envelope.clone());
     Ok((caller, desk, call))
 }

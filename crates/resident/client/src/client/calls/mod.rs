@@ -171,7 +171,7 @@ impl<S: Storage> Client<S> {
         outlook: Outlook,
     ) -> Result<(), Error> {
         if let Some(desk) = desk.or_else(|| self.desks().first().map(Mailbox::of)) {
-            self.seal_calls(now, desk, outlook)?;
+            self.seal_calls(now, desk)?;
         }
         self.enrol_if_cheap(now, outlook)
     }

@@ -1,21 +1,16 @@
-//! Which desks know a caller's name, and how the others learn it.
+//! Which desks know a caller's name ahead of her call.
 //!
-//! An app enrols only with the desks nearest its home. A call carries the name unless it sets out for one of those by radio.
-//! If it then goes on to another, that gets it as a remark from a desk that knows it, or else from the caller when she is asked.
+//! An app enrols only with the desks nearest its home. A call may go on to any desk, and her phone may be dead by then,
+//! so it leaves the name out only where every desk is near.
 
 use std::collections::BTreeSet;
 
 use harbor_bundle::Mailbox;
-use harbor_bundle::app::Outlook;
-use harbor_calls::Call;
 use harbor_region::{Desk, NodeId};
 
 use super::Client;
-use super::desk::Opened;
-use super::table::Kept;
 use crate::state::{HOLDERS_ROW, Table};
-use crate::wire::{Remark, ToCaller};
-use crate::{CallEvent, Error, Storage};
+use crate::{Error, Storage};
 
 /// Each with all of its dispatchers.
 const NEAR_DESKS: usize = 3;
@@ -25,22 +20,26 @@ const FEW_DESKS: usize = 2 * NEAR_DESKS;
 impl<S: Storage> Client<S> {
     /// The dispatchers whom this app enrols with, in the plan's order.
     pub fn near_desks(&self) -> impl Iterator<Item = &Desk> {
-        let (mut homes, here) = (Vec::from_iter(self.homes_of_desks()), self.node(self.card().home));
+        let homes = self.near_homes();
+        self.desks().iter().filter(move |desk| homes.is_none_or(|homes| homes.contains(&desk.home)))
+    }
+
+    pub(super) fn enrols_with_every_desk(&self) -> bool {
+        self.near_homes().is_none()
+    }
+
+    /// `None` if all are near.
+    fn near_homes(&self) -> Option<[NodeId; NEAR_DESKS]> {
+        let homes = BTreeSet::from_iter(self.desks().iter().map(|desk| desk.home));
+        if homes.len() <= FEW_DESKS {
+            return None;
+        }
+        let here = self.node(self.card().home);
         let km =
             |home| here.zip(self.node(home)).map_or(0.0, |(a, b)| (a.x_km - b.x_km).hypot(a.y_km - b.y_km));
-        homes.sort_by_cached_key(|&home| km(home).to_bits());
-        homes.truncate(if homes.len() > FEW_DESKS { NEAR_DESKS } else { FEW_DESKS });
-        self.desks().iter().filter(move |desk| homes.contains(&desk.home))
-    }
-
-    /// Those for whom a call may leave the name out. It may go on to a far desk, so that is only to spare the air.
-    pub(super) fn desks_needing_no_name(&self, outlook: Outlook) -> Vec<Mailbox> {
-        let may_omit = matches!(outlook, Outlook::Slow { .. }) || self.homes_of_desks().len() <= FEW_DESKS;
-        self.near_desks().filter(|_| may_omit).map(Mailbox::of).collect()
-    }
-
-    fn homes_of_desks(&self) -> BTreeSet<NodeId> {
-        self.desks().iter().map(|desk| desk.home).collect()
+        let mut homes = Vec::from_iter(homes.into_iter().map(|home| (km(home).to_bits(), home)));
+        homes.select_nth_unstable(NEAR_DESKS);
+        homes.first_chunk().map(|nearest| nearest.map(|(_, home)| home))
     }
 
     /// A new name, or its withdrawal, must also reach whoever holds the old one. A restored app can't tell who does.
@@ -62,38 +61,6 @@ impl<S: Storage> Client<S> {
         let mut hints = self.holders_of_name()?;
         hints.extend(desks.iter().map(|desk| desk.hint));
         self.records.put(Table::Dispatch, HOLDERS_ROW, &hints);
-        Ok(())
-    }
-
-    /// As [`Self::identify_caller`], with the name that the call has. A name that it lacks is added to it.
-    pub(super) fn identify_caller_in(
-        &mut self,
-        kept: &mut Kept,
-        opened: &Opened,
-    ) -> Result<(Option<String>, ToCaller), Error> {
-        let (ticket, (name, answer)) = (opened.ticket.number(), self.identify_caller(opened)?);
-        let Some(name) = name else {
-            let remarked = kept.call.replies.iter().find_map(|sealed| match self.open_remark(sealed)? {
-                Remark::Named { ticket: theirs, name } if theirs == ticket => Some(name),
-                _ => None,
-            });
-            return Ok(remarked.map_or((None, answer), |name| (Some(name), ToCaller::Shown)));
-        };
-        if opened.text.name.is_none() && !name.is_empty() && self.homes_of_desks().len() > FEW_DESKS {
-            self.add_remark(kept, &Remark::Named { ticket, name: name.clone() });
-        }
-        Ok((Some(name), answer))
-    }
-
-    /// For a name that may come after its caller's words were shown without one.
-    pub(super) fn take_name(&mut self, call: &Call, ticket: u64, name: String) -> Result<(), Error> {
-        let mut words = call.words.iter().filter_map(|(&id, word)| self.open_word(id, word));
-        let unnamed = words.find(|it| it.ticket.number() == ticket && it.text.name.is_none());
-        if let Some(opened) = unnamed
-            && self.identify_caller(&opened)?.0.is_none()
-        {
-            self.tell(CallEvent::Named { caller: ticket, name });
-        }
         Ok(())
     }
 }

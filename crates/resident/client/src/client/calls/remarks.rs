@@ -82,7 +82,6 @@ impl<S: Storage> Client<S> {
                 {
                     self.tell(CallEvent::WithHolder { call: word })
                 }
-                Remark::Named { ticket, name } => self.take_name(&kept.call, ticket, name)?,
                 Remark::Holds { .. } | Remark::Unsaid(_) | Remark::Late => {}
             }
             kept.read.insert(print);

@@ -5,7 +5,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::app::Outlook;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::Position;
 
@@ -26,7 +25,7 @@ struct Opening {
     header: Vec<u8>,
     address: Vec<u8>,
     secret: Secret,
-    /// What a near desk takes the name to be if the call has none.
+    /// What a desk takes the name to be if the call has none.
     implied_name: Option<String>,
 }
 
@@ -53,18 +52,12 @@ impl<S: Storage> Client<S> {
         call.sealed.is_none() || outward.zip(self.call_key()).is_some_and(|(it, key)| it.call_key != key)
     }
 
-    pub(super) fn seal_calls(
-        &mut self,
-        now: Instant,
-        nearest: Mailbox,
-        outlook: Outlook,
-    ) -> Result<(), Error> {
+    pub(super) fn seal_calls(&mut self, now: Instant, nearest: Mailbox) -> Result<(), Error> {
         let waiting = self.calls.own.values().filter(|call| self.wants_sealing(call));
         let waiting = Vec::from_iter(waiting.map(|call| call.draft.id));
         let Some(call_key) = self.call_key().filter(|_| !waiting.is_empty()) else { return Ok(()) };
         let Some(opening) = self.opening(call_key)? else { return Ok(()) };
         let may_have_forgotten = self.may_have_forgotten_calls(now)?;
-        let near = self.desks_needing_no_name(outlook);
         self.edit_calls(
             |call| waiting.contains(&call.draft.id),
             |client, call| {
@@ -76,9 +69,7 @@ impl<S: Storage> Client<S> {
                 // An earlier release gave it none, and each copy of that app's folder must make the same call of it.
                 let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
-                let implied_name =
-                    opening.implied_name.as_ref().filter(|it| it.is_empty() || near.contains(&to));
-                let mut text = client.text_of(now, call, nonce, implied_name);
+                let mut text = client.text_of(now, call, nonce, opening.implied_name.as_ref());
                 if may_have_forgotten && text.follows.is_none() {
                     text.form = CallText::RESTORED;
                 }
@@ -133,7 +124,7 @@ impl<S: Storage> Client<S> {
                 implied_name: self
                     .is_enrolled(&registration)
                     .then_some(registration.name)
-                    .filter(|name| !name.is_empty()),
+                    .filter(|name| !name.is_empty() && self.enrols_with_every_desk()),
             }),
             None => self.alias_for_desks().map(|alias| Opening {
                 header: CallHeader::Keyed(alias.public).encode(),

@@ -47,7 +47,7 @@ impl<S: Storage> Client<S> {
             // All of a call's words are one caller's, under whichever key each came.
             let caller = shown.iter().find(|(_, it)| it.mailbox == opened.mailbox).map(|(_, it)| it.caller);
             self.sign_call(&mut kept.call, &opened);
-            shown.push((name, self.show_word(now, kept, &opened, (age, cause), caller)?));
+            shown.push((name, self.show_word(now, &kept.call, &opened, (age, cause), caller)?));
         }
         let (me, mut forgetful) = (self.card().key, None);
         let is_mine = kept
@@ -86,14 +86,13 @@ impl<S: Storage> Client<S> {
     fn show_word(
         &mut self,
         now: Instant,
-        kept: &mut Kept,
+        call: &Call,
         opened: &Opened,
         (age, cause): (Duration, Cause),
         caller: Option<u64>,
     ) -> Result<Shown, Error> {
         let (Opened { id, mailbox, secret, text, .. }, (name, answer)) =
-            (opened, self.identify_caller_in(kept, opened)?);
-        let call = &kept.call;
+            (opened, self.identify_caller(opened)?);
         let is_unanswered = call.shown_at.is_empty() && !self.is_own_call(*id);
         match cause {
             Cause::Delivery(word, sent, kind) if word == name_of(*id) => {
