@@ -13,6 +13,10 @@ pub const PRIVATE: u32 = 0o600;
 /// Whatever the user's umask allows.
 pub const ORDINARY: u32 = 0o666;
 
+/// The name of a file that is about to replace another is this and so many random letters and digits.
+const DRAFT_PREFIX: &str = ".tmp";
+const DRAFT_LETTERS: usize = 6;
+
 /// Replaces nothing, and leaves no half of a file after an error. A stick's file system may have no safe way to rename.
 pub fn write_new(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
@@ -21,7 +25,7 @@ pub fn write_new(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
 
 /// A crash leaves the old file or the new, which has exactly this mode where the file system has modes.
 pub fn replace(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
-    let draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
+    let draft = drafts().tempfile_in(folder_of(path))?;
     if mode != PRIVATE {
         let _ = draft.as_file().set_permissions(Permissions::from_mode(mode));
     }
@@ -32,10 +36,21 @@ pub fn replace(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
 
 /// Replaces `path` with a further name for a file that is on disk already.
 pub fn link(original: &Path, path: &Path) -> io::Result<()> {
-    tempfile::Builder::new()
-        .make_in(folder_of(path), |draft| fs::hard_link(original, draft))?
-        .persist(path)?;
+    drafts().make_in(folder_of(path), |draft| fs::hard_link(original, draft))?.persist(path)?;
     sync_name(path)
+}
+
+/// Removes what a [`replace`] or [`link`] that was killed left in this folder. None may be at work there.
+pub fn remove_drafts(folder: &Path) {
+    let is_draft = |name: &str| {
+        let letters = name.strip_prefix(DRAFT_PREFIX).unwrap_or_default();
+        letters.len() == DRAFT_LETTERS && letters.bytes().all(|it| it.is_ascii_alphanumeric())
+    };
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_draft) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 /// Within one folder.
@@ -70,6 +85,12 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
         }
         outcome => outcome,
     }
+}
+
+fn drafts() -> tempfile::Builder<'static, 'static> {
+    let mut drafts = tempfile::Builder::new();
+    drafts.prefix(DRAFT_PREFIX).rand_bytes(DRAFT_LETTERS);
+    drafts
 }
 
 fn fill(mut file: &File, contents: &[u8]) -> io::Result<()> {

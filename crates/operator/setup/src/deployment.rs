@@ -181,6 +181,7 @@ impl Deployment {
             ensure!(has_key, "node {} has no key yet; `harbor region keys` makes one", quoted(&node.name));
         }
         let signed = self.operator.sign(&plan);
+        let _lock = self.begin_writing();
         self.keep_branch(&plan)?;
         // The serial is spent before any node's folder holds it, so no two plans ever share one.
         write_private(&self.folder.join(PLAN_FILE), &signed)?;

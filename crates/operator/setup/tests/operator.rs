@@ -158,3 +158,25 @@ fn the_grid_stays_where_it_is_when_the_first_node_is_corrected() -> anyhow::Resu
     }
     Ok(())
 }
+
+#[test]
+fn the_next_command_clears_away_the_drafts_of_one_that_was_killed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut deployment = deploy(folder.path(), RING).unwrap();
+    let drafts = [folder.path().join(".tmpA1b2C3"), deployment.node_folder("school").join(".tmpx9Y8z7")];
+    let (leave, notes) =
+        (|| drafts.iter().for_each(|it| fs::write(it, "half").unwrap()), folder.path().join(".tmp-notes"));
+    fs::write(&notes, "mine").unwrap();
+    leave();
+    deployment.make_keys(&region(RING), &[]).unwrap();
+    assert!(!drafts.iter().any(|it| it.exists()));
+
+    leave();
+    let other_command = fs::File::open(folder.path()).unwrap();
+    other_command.lock_shared().unwrap();
+    deployment.sign(region(RING), SignOptions::default()).unwrap();
+    assert!(drafts.iter().all(|it| it.exists()));
+    drop(other_command);
+    deployment.sign(region(RING), SignOptions::default()).unwrap();
+    assert!(!drafts.iter().any(|it| it.exists()) && notes.exists());
+}

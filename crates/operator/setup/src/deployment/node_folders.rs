@@ -1,5 +1,6 @@
 //! Writes what each node runs from. A large region has thousands of such folders.
 
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -21,6 +22,18 @@ const LEAST_NODES_A_WRITER: usize = 8;
 const MOST_COPIED_BYTES: usize = 256 << 20;
 
 impl Deployment {
+    /// Clears away the drafts of a command that was killed, which may hold keys. No other command takes ours for such
+    /// while the returned lock lasts.
+    pub(super) fn begin_writing(&self) -> Option<File> {
+        let lock = File::open(&self.folder).ok()?;
+        if !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+            harbor_lasting::remove_drafts(&self.folder);
+            let nodes = fs::read_dir(self.folder.join("nodes")).into_iter().flatten().flatten();
+            nodes.for_each(|node| harbor_lasting::remove_drafts(&node.path()));
+        }
+        lock.try_lock_shared().ok().map(|()| lock)
+    }
+
     pub(super) fn write_nodes(&self, plan: &Plan, signed: &[u8]) -> anyhow::Result<()> {
         let (nodes, first) = (
             Vec::from_iter(plan.region.node_ids().filter(|&id| !plan.region.is_guest(id))),
@@ -48,11 +61,7 @@ fn write_settings(folder: &Path, plan: &Plan, id: NodeId) -> anyhow::Result<()> 
     let (path, unit, mut config) = (folder.join(CONFIG_FILE), folder.join(UNIT_FILE), configure(plan, id));
     config.data = data_folder(&path).unwrap_or(config.data);
     write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
-    if std::fs::read_to_string(&unit).is_ok_and(|old| old == UNIT) {
-        Ok(())
-    } else {
-        write_private(&unit, UNIT)
-    }
+    if fs::read_to_string(&unit).is_ok_and(|old| old == UNIT) { Ok(()) } else { write_private(&unit, UNIT) }
 }
 
 pub(super) fn for_each_at_once(

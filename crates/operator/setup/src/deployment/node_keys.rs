@@ -33,6 +33,7 @@ impl Deployment {
                 wanting.push(id);
             }
         }
+        let _lock = self.begin_writing();
         for_each_at_once(&wanting, |id| {
             let node = region.node(id);
             let (keys, folder) = (self.operator.node_keys(fresh_secret()?), self.node_folder(&node.name));
