@@ -1,5 +1,6 @@
 //! A run in parts. Linux's many loopback addresses stand in for the machines.
 
+use std::net::TcpListener;
 use std::time::{Duration, SystemTime};
 
 use harbor_run::Spread;
@@ -17,6 +18,26 @@ fn each_app_may_have_a_machine_of_its_own() -> anyhow::Result<()> {
     play_in_parts([&[0, 1, 2], &[1, 2], &[1, 2]], 20_100)
 }
 
+#[test]
+fn a_port_that_another_program_has_is_named() -> anyhow::Result<()> {
+    let hamlet = Hamlet::new(r#"{"t": 1, "do": "end"}"#)?;
+    let ([here, ..], first_port) = (own_addresses(), 20_200);
+    // The first node's, for apps.
+    let other = TcpListener::bind((&*here, first_port + 2))?;
+    let [apps_on, emulator_on, nodes_on] = [(); 3].map(|()| vec![here.clone()]);
+    let zero = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(60);
+    let played = hamlet.play("out", Some(Spread { here, apps_on, emulator_on, nodes_on, first_port, zero }));
+    let said = played.err().map(|error| error.to_string()).unwrap_or_default();
+    assert!(said.contains(&format!("another program has {}", other.local_addr()?)), "{said}");
+    Ok(())
+}
+
+/// The ports are fixed, so each test process takes addresses of its own.
+fn own_addresses() -> [String; 3] {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    [1, 2, 3].map(|machine| format!("127.{}.{middle}.{low}", 64 * machine + high))
+}
+
 /// `roles` has the machines of the apps, the emulator and the nodes.
 fn play_in_parts(roles: [&[usize]; 3], first_port: u16) -> anyhow::Result<()> {
     let hamlet = Hamlet::new(
@@ -26,9 +47,7 @@ fn play_in_parts(roles: [&[usize]; 3], first_port: u16) -> anyhow::Result<()> {
 {"t": 2, "do": "send", "id": 2, "from": "cai", "to": "ben", "class": "emergency", "text": "By radio"}
 {"t": 15, "do": "end"}"#,
     )?;
-    // The ports are fixed, so each test process takes addresses of its own.
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let [hub, first, second] = [1, 2, 3].map(|machine| format!("127.{}.{middle}.{low}", 64 * machine + high));
+    let [hub, first, second] = own_addresses();
     let zero = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(6);
     let play = |here: &String| {
         let [apps_on, emulator_on, nodes_on] =

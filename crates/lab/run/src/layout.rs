@@ -4,10 +4,11 @@
 //! addresses from the same [`Spread`].
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use harbor_bundle::Instant;
 use harbor_daemon::config::Listen;
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
@@ -128,6 +129,23 @@ impl Layout {
         ensure!(fits, "a machine needs {needed} ports, which don't fit from port {first_port}");
         let (has_apps, zero) = (apps_on.contains(here), Some(Instant::ZERO + spread.zero));
         Ok(Self { has_apps, machines, zero, nodes, links, modems })
+    }
+
+    /// A node starts even if its port is taken, and keeps trying for it, so nothing else would tell.
+    pub fn check_ports(&self) -> anyhow::Result<()> {
+        let own = self.machines.iter().filter(|it| it.is_here && it.has_apps).map(|it| it.address);
+        let nodes = self.nodes.iter().filter(|it| it.is_here).flat_map(|it| [it.at.links, it.at.apps]);
+        let links = self.links.iter().filter(|it| it.is_here).map(|it| it.at);
+        let modems = self.modems.iter().filter(|it| it.is_here).flat_map(|it| it.at.iter().copied());
+        for address in own.chain(nodes).chain(links).chain(modems).filter(|it| it.port() != 0) {
+            match TcpListener::bind(address) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                    bail!("another program has {address}; give every machine another --first-port")
+                }
+                bound => drop(bound.with_context(|| format!("cannot listen on {address}"))?),
+            }
+        }
+        Ok(())
     }
 
     pub fn machines_with_apps(&self) -> usize {

@@ -105,6 +105,7 @@ impl Run {
             missed.is_zero() || !layout.has_apps,
             "time zero has passed, and the apps can't rejoin a run"
         );
+        layout.check_ports()?;
         let shards = plan_descriptors(&layout)?;
         let mut is_here = Vec::from_iter(scenario.residents.iter().map(|who| layout.has_apps_of(who.home)));
         // Each plan follows from the one before, so one machine signs them all.
