@@ -16,11 +16,13 @@ use harbor_sim::{Assumed, ChannelTrace, Options, Progress, Tap, Transmission, pl
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::modem_args::{ModemArgs, one_of};
-use crate::output::{say, warn};
+use crate::output::{complain, say, warn};
 use crate::run::INTERRUPTED;
 
 /// Where no terminal shows the bar, progress is a line this often.
 const LINE_EVERY: Duration = Duration::from_secs(30);
+/// Signals within this of the first are one interruption. `timeout` sends its own twice, to us and to our group.
+const SAME_INTERRUPTION: Duration = Duration::from_secs(3);
 
 static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
@@ -123,12 +125,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let bar = ProgressBar::new(0).with_style(style).with_message("reading the timeline");
     bar.enable_steady_tick(Duration::from_millis(500));
 
-    // The first signal ends the run in good order, and a second at once.
-    ctrlc::set_handler(|| {
-        if IS_INTERRUPTED.swap(true, Ordering::Relaxed) {
-            std::process::exit(INTERRUPTED.into());
-        }
-    })?;
+    stop_on_signal(bar.clone())?;
     let mut watcher =
         Watcher { is_hidden: bar.is_hidden(), bar, last_line: began, until: options.until, trace };
     let played = play_to_folder(&scenario, &options, &mut watcher, &args.out);
@@ -140,6 +137,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let verb = if was_stopped { "Stopped after" } else { "Played" };
     say!("{verb} {ended_s:.0} s in {took_s:.1} s. The history and summary are in {out}.")?;
     Ok(if was_stopped { ExitCode::from(INTERRUPTED) } else { ExitCode::SUCCESS })
+}
+
+/// The first signal ends the run in good order, and a later one at once.
+fn stop_on_signal(bar: ProgressBar) -> Result<(), ctrlc::Error> {
+    let mut first = None;
+    ctrlc::set_handler(move || {
+        if first.get_or_insert_with(Instant::now).elapsed() > SAME_INTERRUPTION {
+            std::process::exit(INTERRUPTED.into());
+        }
+        if !IS_INTERRUPTED.load(Ordering::Relaxed) {
+            bar.suspend(|| complain("Stopping, and writing the summary. To interrupt that would lose it."));
+            IS_INTERRUPTED.store(true, Ordering::Relaxed);
+        }
+    })
 }
 
 /// A run hops among hundreds of nodes' memory, and huge pages save a quarter of its time. glibc

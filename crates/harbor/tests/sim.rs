@@ -1,7 +1,11 @@
 //! `harbor sim`, as a user runs it.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
 
 fn harbor(folder: &Path, threads: &str, args: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
@@ -65,4 +69,22 @@ fn a_modem_profile_says_when_it_replaces_a_planned_tuning() {
         !warns("sim drill --out out --until-s 1")
             && !warns("sim village --out out --until-s 1 --modem sx1262")
     );
+}
+
+#[test]
+fn a_run_that_gets_one_interruption_twice_leaves_its_summary() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(harbor(folder.path(), "1", &["scenario", "village", "village"]).status.success());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
+    command.current_dir(folder.path()).args(["sim", "village", "--out", "out"]).env("RAYON_NUM_THREADS", "1");
+    let mut run = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    while !folder.path().join("out/history.jsonl").exists() && run.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    let mut said = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("Stopping")));
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+    harbor_scenario::Summary::load(&folder.path().join("out")).unwrap();
 }

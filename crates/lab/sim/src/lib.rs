@@ -51,6 +51,7 @@ use harbor_town::Script;
 pub use crate::apps::HOP;
 use crate::chronicle::Chronicle;
 use crate::crew::Crew;
+use crate::shard::Shard;
 pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
@@ -122,7 +123,7 @@ pub struct Outcome {
 /// Keeps the history in memory. Give `&mut ()` to tap nothing.
 pub fn play(scenario: &Scenario, options: &Options, tap: &mut dyn Tap) -> Result<Outcome, Error> {
     let mut history = Vec::new();
-    let summary = play_into(scenario, options, tap, |event| {
+    let (summary, _) = play_into(scenario, options, tap, |event| {
         history.push(event);
         Ok(())
     })?;
@@ -139,11 +140,12 @@ pub fn play_to_folder(
     // An earlier run's summary must not pass for this one's, should this one be killed.
     let _ = std::fs::remove_file(out.join(SUMMARY_FILE));
     let mut history = HistoryWriter::create(out, &scenario.residents)?;
-    let summary = std::thread::scope(|scope| {
+    // A large region's apps take long to free, so the record is saved first.
+    let (summary, _shards) = std::thread::scope(|scope| {
         let fingerprint = scope.spawn(|| scenario.fingerprint());
-        let summary = play_into(scenario, options, tap, |event| history.write(&event))?;
+        let (summary, shards) = play_into(scenario, options, tap, |event| history.write(&event))?;
         let fingerprint = fingerprint.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        Ok::<_, Error>(Summary { scenario: Some(fingerprint), ..summary })
+        Ok::<_, Error>((Summary { scenario: Some(fingerprint), ..summary }, shards))
     })?;
     history.flush()?;
     summary.save(out)?;
@@ -155,7 +157,7 @@ fn play_into(
     options: &Options,
     tap: &mut dyn Tap,
     record: impl FnMut(Event) -> io::Result<()> + Send,
-) -> Result<Summary, Error> {
+) -> Result<(Summary, Vec<Mutex<Shard>>), Error> {
     let outline = scenario.outline()?;
     if outline.end.as_secs() > agenda::MOST_DAYS * 86_400 {
         return Err(Error::TooLong);
@@ -164,12 +166,13 @@ fn play_into(
     let script = Script::new(scenario.timeline()?);
     let (partition, shards) = setup::shards(scenario, options)?;
     let shards = Vec::from_iter(shards.into_iter().map(Mutex::new));
-    std::thread::scope(|scope| {
+    let summary = std::thread::scope(|scope| {
         let (mut chronicle, crew) =
             (Chronicle::start(scope, record), Crew::start(scope, &shards, options.threads));
         let until = ZERO + options.until.map_or(outline.end, |until| until.min(outline.end));
         let played =
             World::new((scenario, &outline, script), partition, crew, tap).play(until, &mut chronicle);
         chronicle.finish().map_err(Error::Write).and(played)
-    })
+    })?;
+    Ok((summary, shards))
 }
