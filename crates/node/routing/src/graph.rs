@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
-use harbor_region::{IslandId, Medium, NodeId, Plan, Window};
+use harbor_region::{Medium, NodeId, Plan, Window};
 
 use crate::abroad::Chart;
 use crate::backbone;
+use crate::lifelines::Lands;
 
 /// The rest of a store is kept for compaction and for emergencies.
 const RELAYED_PERCENT: u64 = 85;
@@ -76,8 +77,10 @@ pub struct Graph {
     /// The time that a byte needs on all links that are always open, and so more than on any path of them.
     pub(crate) links_s_per_byte: f64,
     pub(crate) fragile_ports: usize,
-    /// The islands that have both fiber and something else, in order.
-    pub(crate) fiber_islands: Vec<IslandId>,
+    /// The nodes that have fiber, in the order of a sightline, and by node the place of each in that.
+    pub(crate) fiber_ends: Vec<NodeId>,
+    pub(crate) fiber_places: Vec<usize>,
+    pub(crate) lands: Lands,
     /// `None` for a region with no treaty.
     pub(crate) chart: Option<Chart>,
     /// By node.
@@ -151,7 +154,9 @@ impl Graph {
             has_windows: false,
             links_s_per_byte: 0.0,
             fragile_ports: 0,
-            fiber_islands: Vec::new(),
+            fiber_ends: Vec::new(),
+            fiber_places: Vec::new(),
+            lands: Lands::default(),
         };
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
             (0..=u16::MAX).map(SegmentId).zip(segments).for_each(|(id, spec)| graph.add(carrier, id, spec));
@@ -162,13 +167,8 @@ impl Graph {
         graph.size_limits.dedup();
         graph.find_twins();
         graph.find_funnels();
-        let [with_fiber, with_more] = [true, false].map(|is_fragile| {
-            let segments = graph.segments.iter().filter(|it| it.is_fragile() == is_fragile);
-            BTreeSet::from_iter(
-                segments.flat_map(|it| &it.spec.members).map(|&node| graph.plan.island_of(node)),
-            )
-        });
-        graph.fiber_islands = with_fiber.intersection(&with_more).copied().collect();
+        graph.lands = Lands::new(&graph);
+        graph.find_fiber_ends();
         graph
     }
 
@@ -208,6 +208,17 @@ impl Graph {
         self.links_s_per_byte += if layout.has_budget() { 0.0 } else { layout.spec.bytes_per_s.recip() };
         self.fragile_ports += if layout.is_fragile() { layout.ports.len() } else { 0 };
         self.segments.push(layout);
+    }
+
+    /// Those of an island stay together, which makes for few runs. Lone relays come last, as a sightline may be cut short.
+    fn find_fiber_ends(&mut self) {
+        let has_fiber =
+            |&node: &NodeId| self.ports_of(node).iter().any(|&port| self.layout(port).is_fragile());
+        let mut ends = Vec::from_iter(self.plan.region.node_ids().filter(has_fiber));
+        ends.sort_by_key(|&node| (!self.lands.is_settled(node), self.plan.island_of(node)));
+        self.fiber_places = vec![usize::MAX; self.ports_of.len()];
+        ends.iter().enumerate().for_each(|(place, node)| self.fiber_places[node.index()] = place);
+        self.fiber_ends = ends;
     }
 
     fn find_funnels(&mut self) {

@@ -25,6 +25,7 @@ mod clock;
 mod fiber;
 mod gossip;
 mod graph;
+mod lifelines;
 mod links;
 mod loads;
 mod outlook;

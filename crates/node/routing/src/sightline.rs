@@ -1,4 +1,4 @@
-//! What a gateway tells its radio neighbours while some fiber is down: which islands its own still leads to.
+//! What a gateway tells its radio neighbours while some fiber is down: which nodes its own still leads to.
 //!
 //! Where there is much fiber, the air hears of distant links only slowly. This stands for all of them in a few bytes.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_region::IslandId;
+use harbor_region::{IslandId, NodeId};
 
 use crate::graph::{Graph, Hop};
 use crate::topology::Topology;
@@ -14,10 +14,10 @@ use crate::topology::Topology;
 /// It is said again this often, and forgotten after several times as long.
 pub(crate) const REFRESH: Duration = Duration::from_secs(600);
 const LIFE: Duration = Duration::from_secs(3600);
-/// The islands after these count as out of reach, which costs only time.
+/// Of the nodes after these, only facts tell.
 const MOST_RUNS: usize = 64;
 
-/// The lengths of the runs of [`Graph::fiber_islands`] that are reached and that are not, in turn.
+/// The lengths of the runs of [`Graph::fiber_ends`] that are reached and that are not, in turn.
 pub(crate) type Runs = Vec<u8>;
 
 pub(crate) struct Sightline {
@@ -38,11 +38,8 @@ pub(crate) fn own(topology: &Topology) -> Runs {
     {
         return Runs::new();
     }
-    let is_seen = |island: &IslandId| {
-        graph.plan.islands()[island.index()].iter().any(|node| topology.sight()[node.index()])
-    };
     let (mut runs, mut run) = (Runs::new(), 0);
-    for is_reached in graph.fiber_islands.iter().map(is_seen) {
+    for is_reached in graph.fiber_ends.iter().map(|node| topology.sight()[node.index()]) {
         while run == u8::MAX || is_reached != runs.len().is_multiple_of(2) {
             runs.push(std::mem::take(&mut run));
         }
@@ -54,14 +51,15 @@ pub(crate) fn own(topology: &Topology) -> Runs {
 }
 
 impl Sightline {
-    pub fn rules_out(&self, graph: &Graph, island: IslandId) -> bool {
-        let Ok(place) = graph.fiber_islands.binary_search(&island) else { return false };
+    /// Whether the speaker reaches a node that has fiber. `None` if it was cut short before that one.
+    pub fn shows(&self, graph: &Graph, node: NodeId) -> Option<bool> {
+        let place = graph.fiber_places[node.index()];
         let mut end = 0;
         let run = self.runs.iter().position(|&length| {
             end += usize::from(length);
             place < end
         });
-        run.is_none_or(|run| run % 2 == 1)
+        run.map(|run| run.is_multiple_of(2))
     }
 }
 

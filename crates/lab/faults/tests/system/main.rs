@@ -18,6 +18,7 @@ mod harsh;
 mod holders;
 mod lifetimes;
 mod mirrors;
+mod much_fiber;
 mod plaintext;
 mod probes;
 mod radios;

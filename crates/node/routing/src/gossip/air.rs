@@ -126,7 +126,9 @@ impl Air {
         self.next_retelling = now + HOLD_DOWN;
         self.fiber.retell(now);
         for telling in self.facts.values_mut() {
-            (telling.at, telling.is_prompt) = (now, is_urgent && !telling.is_paced || telling.is_prompt);
+            // What is still owed from the last time keeps its place, or a pace would let only the first few be heard.
+            telling.at = telling.at.min(now);
+            telling.is_prompt |= is_urgent && !telling.is_paced;
         }
         for &port in topology.graph.ports_of(topology.me) {
             self.told.remove(&(port, true));
@@ -157,8 +159,16 @@ impl Air {
         [2 * window, window / 2].map(|ahead| Instant::ZERO + (self.duty_used_until - (Instant::ZERO + ahead)))
     }
 
-    fn paced_until(&self, telling: &Telling) -> Instant {
-        if telling.is_paced { self.fiber.allowed_from } else { Instant::ZERO }
+    fn paced_until(&self, topology: &Topology, hop: Hop, telling: &Telling) -> Instant {
+        if telling.is_paced {
+            self.fiber.allowed_from(topology, hop, telling.left > 0)
+        } else {
+            Instant::ZERO
+        }
+    }
+
+    fn first_fact_due(&self, topology: &Topology) -> Option<Instant> {
+        self.facts.iter().map(|(&hop, it)| it.at.max(self.paced_until(topology, hop, it))).min()
     }
 
     /// When news should go out by itself.
@@ -169,8 +179,8 @@ impl Air {
         let [facts_from, loads_from] = self.allowed_from(&topology.graph);
         let is_prompt = self.facts.values().any(|telling| telling.is_prompt);
         let sightline = self.fiber.sightline_due(now, topology);
-        let times = self.facts.values().map(|telling| telling.at.max(self.paced_until(telling)));
-        let first = times.chain(sightline).min().map(|at| at.max(facts_from));
+        let first =
+            self.first_fact_due(topology).into_iter().chain(sightline).min().map(|at| at.max(facts_from));
         let fact = first.zip(Some(if is_prompt { Urgency::Prompt } else { Urgency::Routine }));
         let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
         fact.into_iter().chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
@@ -217,13 +227,15 @@ impl Air {
             room -= message.sightline.len();
         }
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
-        if facts_from <= now && self.facts.values().any(|it| it.at.max(self.paced_until(it)) <= now) {
+        if facts_from <= now && self.first_fact_due(topology).is_some_and(|due| due <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
-            let is_due = |it: &Telling| {
-                self.paced_until(it) <= now && it.at <= if it.left == 0 { now + REFRESH / 2 } else { now }
+            let is_due = |hop: Hop, it: &Telling| {
+                self.paced_until(topology, hop, it) <= now
+                    && it.at <= if it.left == 0 { now + REFRESH / 2 } else { now }
             };
-            let mut due =
-                Vec::from_iter(self.facts.iter().filter(|(_, it)| is_due(it)).map(|(&hop, &it)| (hop, it)));
+            let mut due = Vec::from_iter(
+                self.facts.iter().filter(|&(&hop, it)| is_due(hop, it)).map(|(&hop, &it)| (hop, it)),
+            );
             let distance_km = |hop: &Hop| {
                 let [here, there] =
                     [self.port, hop.from].map(|port| graph.plan.region.node(graph.port(port).node));
@@ -263,7 +275,7 @@ impl Air {
         let duty = segment.airtime(bytes).mul_f64(segment.bytes_per_s / segment.lasting_bytes_per_s());
         self.duty_used_until = self.duty_used_until.max(now) + duty.div_f64(SHARE);
         self.count_heard(now, graph, bytes);
-        self.fiber.count(now, graph, &message, true, jitter);
+        self.fiber.count(now, topology, &message, true, jitter);
         Some(message.encode())
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! One cut puts all fiber in doubt, so word of a distant link only rules out a last resort. Those facts share a small
 //! part of the channel, nearest first. Meanwhile a gateway that still has fiber tells its `sightline`.
+//! But for some places fiber is the only resort, so `lifelines` have a larger share of their own.
 
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_carrier::Segment;
 
 use crate::graph::{Graph, Hop, PortId};
 use crate::sightline::{self, Runs};
@@ -16,21 +18,48 @@ use crate::wire::{Message, size};
 const FEW_PORTS: usize = 64;
 /// On a larger island, such as satellites make, most links are far from any one channel.
 const SMALL_ISLAND: usize = 16;
-/// Of the channel's time, and the bytes that may go ahead of that.
-const SHARE: f64 = 0.005;
-const BURST_BYTES: usize = 300;
-/// Those who wait for the share are spread over about this time, so that one speaks for all. A sightline waits as long
-/// for the rest of a change.
+/// A sightline waits this long for the rest of a change.
 const SPREAD: Duration = Duration::from_secs(8);
 const BETWEEN_SIGHTLINES: Duration = Duration::from_secs(25);
+/// For distant fiber at large, and for lifelines.
+const SHARES: [Share; 2] = [
+    Share { of_time: 0.005, burst_bytes: 300, spread: SPREAD },
+    Share { of_time: 0.03, burst_bytes: 1000, spread: Duration::from_secs(1) },
+];
+
+struct Share {
+    /// Of the channel's, and the bytes that may go ahead of that.
+    of_time: f64,
+    burst_bytes: usize,
+    /// Those who wait for it are spread over about this time, so that one speaks for all.
+    spread: Duration,
+}
+
+/// What a channel has used of a share.
+#[derive(Default)]
+struct Bucket {
+    empty_at: Instant,
+    /// When this node may next tell news. What the channel has heard before waits until the bucket is empty, or the
+    /// many members who repeat would leave no turn to the few who have something new.
+    news_from: Instant,
+    repeats_from: Instant,
+}
+
+impl Bucket {
+    fn fill(&mut self, now: Instant, share: &Share, segment: &Segment, bytes: usize, jitter: f64) {
+        let [cost, burst] = [bytes, share.burst_bytes].map(|it| segment.airtime(it).div_f64(share.of_time));
+        // A debt has a limit, or a member that hears many hidden speakers would never speak.
+        self.empty_at = (self.empty_at.max(now) + cost).min(now + 4 * burst);
+        let turn = share.spread.mul_f64(jitter);
+        self.news_from = now + (self.empty_at - now).saturating_sub(burst) + turn;
+        self.repeats_from = self.empty_at + turn;
+    }
+}
 
 #[derive(Default)]
 pub(super) struct FiberNews {
     port: PortId,
-    /// A leaky bucket, as the time at which it is empty.
-    used_until: Instant,
-    /// When this node may next tell of distant fiber.
-    pub allowed_from: Instant,
+    buckets: [Bucket; SHARES.len()],
     /// What the channel last heard from this island, and when.
     told: (Runs, Instant),
     sightline_due: Option<Instant>,
@@ -51,11 +80,17 @@ impl FiberNews {
         near.iter().all(|&node| graph.port_in(node, graph.port(self.port).segment).is_none())
     }
 
+    /// When this node may next tell of a distant hop.
+    pub fn allowed_from(&self, topology: &Topology, hop: Hop, is_news: bool) -> Instant {
+        let bucket = &self.buckets[usize::from(topology.is_lifeline(hop))];
+        if is_news { bucket.news_from } else { bucket.repeats_from }
+    }
+
     /// The channel has heard this message.
     pub fn count(
         &mut self,
         now: Instant,
-        graph: &Graph,
+        topology: &Topology,
         message: &Message,
         is_from_island: bool,
         jitter: f64,
@@ -64,16 +99,15 @@ impl FiberNews {
             self.told = (message.sightline.clone(), now);
             self.sightline_due = Some(now + BETWEEN_SIGHTLINES + SPREAD.mul_f64(jitter));
         }
-        let facts = message.facts.iter();
-        let distant =
-            facts.filter(|it| it.read(now, graph).is_some_and(|(hop, _)| self.is_distant(graph, hop)));
-        let bytes = distant.map(size).sum::<usize>() + message.sightline.len();
-        if bytes > 0 {
-            let [cost, burst] =
-                [bytes, BURST_BYTES].map(|it| graph.segment(self.port).airtime(it).div_f64(SHARE));
-            // A debt has a limit, or a member that hears many hidden speakers would never speak.
-            self.used_until = (self.used_until.max(now) + cost).min(now + 4 * burst);
-            self.allowed_from = now + (self.used_until - now).saturating_sub(burst) + SPREAD.mul_f64(jitter);
+        let (graph, mut bytes) = (&topology.graph, [message.sightline.len(), 0]);
+        for item in &message.facts {
+            if let Some((hop, _)) = item.read(now, graph).filter(|&(hop, _)| self.is_distant(graph, hop)) {
+                bytes[usize::from(topology.is_lifeline(hop))] += size(item);
+            }
+        }
+        for ((bucket, share), bytes) in self.buckets.iter_mut().zip(&SHARES).zip(bytes).filter(|it| it.1 > 0)
+        {
+            bucket.fill(now, share, graph.segment(self.port), bytes, jitter);
         }
     }
 

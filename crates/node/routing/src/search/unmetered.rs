@@ -38,7 +38,10 @@ impl Search<'_> {
         });
         let hearsay = word.filter(|_| !is_seen && layout.is_fragile());
         let sightline = hearsay.and_then(|(_, speaker)| topology.sightlines.get(now, speaker));
-        let is_ruled_out = sightline.is_some_and(|it| it.rules_out(graph, island(hop.to)));
+        // A lone relay that goes unmentioned may still lead to a node that is shown.
+        let end = graph.port(hop.to).node;
+        let is_ruled_out = sightline
+            .is_some_and(|it| it.shows(graph, end).map_or_else(|| graph.lands.is_settled(end), |it| !it));
         let is_up = is_live || matches!(hearsay, Some((State::Restored, _)));
         // The neighbour's own links are told at once, and any other may have been mended unheard.
         let is_outdated = |since| {

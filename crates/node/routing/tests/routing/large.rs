@@ -25,7 +25,7 @@ fn coast() -> Net {
         let earlier = district.checked_sub(1).into_iter().flat_map(|it| BRIDGES.map(|role| node(it, role)));
         channel(&Vec::from_iter(earlier.chain(own)))
     });
-    let mut net = Net::with_channels(drops.chain(trunks).collect(), channels.collect());
+    let mut net = Net::with_relays(drops.chain(trunks).collect(), channels.collect(), |it| it % 5 == RELAY);
     net.run(10.0);
     net
 }

@@ -62,6 +62,11 @@ impl Net {
 
     /// Every link without a window is up, and the routers have settled, one second in.
     pub fn with_channels(links: Vec<Link>, channels: Vec<Segment>) -> Self {
+        Self::with_relays(links, channels, |_| false)
+    }
+
+    /// Any other node is a gateway.
+    pub fn with_relays(links: Vec<Link>, channels: Vec<Segment>, is_relay: fn(u16) -> bool) -> Self {
         let members = channels.iter().flat_map(|channel| channel.members.clone());
         let count = links
             .iter()
@@ -72,7 +77,8 @@ impl Net {
             .0
             + 1;
         let node = |id| {
-            format!("[[node]]\nname = 'n{id}'\nkind = 'gateway'\nx_km = 0.0\ny_km = 0.0\nstorage_mib = 16\n")
+            let kind = if is_relay(NodeId(id).number()) { "relay" } else { "gateway" };
+            format!("[[node]]\nname = 'n{id}'\nkind = '{kind}'\nx_km = 0.0\ny_km = 0.0\nstorage_mib = 16\n")
         };
         let nodes = format!("name = 'test'\n{}", (0..count).map(node).collect::<String>());
         let up = vec![false; links.len()];
