@@ -1,6 +1,7 @@
 //! `harbor demo`: a village storm on real processes, told as it happens, and then checked.
 
 mod call;
+mod ending;
 mod narrator;
 mod phones;
 mod residents;
@@ -109,13 +110,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::from(crate::run::INTERRUPTED));
     }
 
-    say!("\nThe storm is over. This is the check of everything that the apps saw:\n")?;
     let limits = ["unshown=0", "unsettled=0", "alert_unshown=0"]
         .map(|limit| limit.parse().expect("a valid limit"))
         .into();
     let report =
         harbor_check::check_folder(&scenario, &out, harbor_check::Options { limits, ..Default::default() })?;
-    say!("{report}")?;
+    say!("\n{}", ending::words(&report))?;
     if !report.holds() {
         map.end(Ending::Failed(report.verdict().to_string()));
     }
