@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             )?;
         }
         say!(
-            "Print {}. After its reboot, the Pi keeps {} for phones.",
+            "Print {} for the wall, and handout.html beside it for residents. After its reboot, the Pi keeps {} for phones.",
             args.kit.join("poster.html").display(),
             lan.interface
         )?;

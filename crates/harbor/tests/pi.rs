@@ -45,6 +45,7 @@ fn a_kit_is_private_has_only_what_its_node_needs_and_keeps_names_as_text() -> Re
     );
     let poster = fs::read_to_string(kit.join("poster.html"))?;
     ensure!(poster.contains("<h2>hall</h2>"));
+    ensure!(fs::read_to_string(kit.join("handout.html"))?.contains("http://10.73.0.1:4557/"));
     ensure!(poster.contains("&lt;b&gt;Café") && poster.matches("<svg").count() == 2);
     ensure!(
         [kit.clone(), kit.join("node/node.key")]
@@ -56,6 +57,7 @@ fn a_kit_is_private_has_only_what_its_node_needs_and_keeps_names_as_text() -> Re
     ensure!(!kit.join("etc/harbor/hostapd.conf").exists() && kit.join("etc/harbor/dnsmasq.conf").exists());
     ensure!(harbor(here, &["pi", "deploy/nodes/mast", "kit"])?.0);
     ensure!(!kit.join("etc/harbor").exists() && !kit.join("poster.html").exists());
+    ensure!(!kit.join("handout.html").exists());
     ensure!(fs::read_to_string(kit.join("install.sh"))?.contains("units='harbor-node.service'"));
     Ok(())
 }

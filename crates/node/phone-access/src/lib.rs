@@ -2,7 +2,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `pages` | Over TCP: the walk-up page, the poster, and what a captive-portal window shows |
+//! | `pages` | Over TCP: the walk-up page, the poster, the handout, and what a captive-portal window shows |
 //! | [`channels`] | Over UDP: WebRTC data channels, for pages from https, which may not open `ws://` |
 //! | `seats` | Which connection makes way when a gateway can take no more |
 //!
@@ -15,7 +15,7 @@ mod socket;
 
 use std::io;
 
-pub use pages::{Pages, Place, poster};
+pub use pages::{Pages, Place, handout, poster};
 pub use seats::{Seat, Seats};
 pub use socket::bound_socket;
 

@@ -90,7 +90,8 @@ impl Kit {
         let is_empty = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
         let is_kit = folder.join(SCRIPT).is_file() && folder.join("node/node.toml").is_file();
         ensure!(is_empty || is_kit, "{} holds other files; name a new folder", folder.display());
-        let _ = (fs::remove_dir_all(folder.join("etc")), fs::remove_file(folder.join("poster.html")));
+        let _ = fs::remove_dir_all(folder.join("etc"));
+        let _ = ["poster.html", "handout.html"].map(|name| fs::remove_file(folder.join(name)));
         harbor_lasting::remove(&if self.has_key() { folder.join(KEY_LINE_FILE) } else { key_file })?;
         for (name, bytes) in files {
             let (path, mode) =
@@ -164,6 +165,7 @@ impl Kit {
                 "poster.html".into(),
                 harbor_phone_access::poster(node, &SHARED.to_string(), Some(&lan.ssid)).into(),
             ));
+            files.push(("handout.html".into(), harbor_phone_access::handout(&SHARED.to_string()).into()));
             templates.extend(lan.templates());
             blanks = lan.blanks();
         }

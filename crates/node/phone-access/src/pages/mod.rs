@@ -1,5 +1,6 @@
 //! Serves the walk-up page on the app port, to whatever asks for no WebSocket.
 
+mod handout;
 mod notices;
 mod pacing;
 mod portal;
@@ -18,6 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
+pub use self::handout::handout;
 pub use self::notices::poster;
 use self::pacing::{Downloads, Pacer};
 use self::routes::{Ends, Routes};

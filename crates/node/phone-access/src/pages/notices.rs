@@ -101,11 +101,15 @@ fn qr_code(text: &str) -> String {
 
 fn page(steps: [(&str, &str); 4], address: &str, picture: &str) -> String {
     let steps = steps.map(|(language, text)| format!(r#"<p lang="{language}">{text}</p>"#)).concat();
+    document(&(steps + picture), address)
+}
+
+pub(super) fn document(content: &str, address: &str) -> String {
     format!(
         r#"<!doctype html><html lang="en"><meta charset="utf-8"><title>Harbor Reach</title>
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <body style="font:1.2rem sans-serif;text-align:center;background:#fff;color:#000">
-<h1>Harbor Reach</h1>{steps}{picture}<h2 style="user-select:all">http://{address}/</h2>
+<h1>Harbor Reach</h1>{content}<h2 style="user-select:all">http://{address}/</h2>
 <small>Translated by a language model.</small>"#
     )
 }

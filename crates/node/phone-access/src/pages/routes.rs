@@ -101,6 +101,7 @@ impl Routes {
         match name {
             PLAN => self.fresh(name, place.signed_plan),
             "here.txt" => self.fresh(name, place.node_name.into()),
+            "handout" => self.fresh(INDEX, super::handout(host.as_str()).into()),
             "poster" => self.fresh(INDEX, notices::poster(&place.node_name, host.as_str(), None).into()),
             _ => self.file(request, name).await.unwrap_or_else(|| bare(StatusCode::NOT_FOUND)),
         }
