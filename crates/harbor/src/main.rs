@@ -54,8 +54,9 @@ enum Command {
     /// Try modems, before any region uses them
     #[command(subcommand)]
     Radio(radio::Args),
-    /// Play a storm on your own region, and say what to add to it
-    Plan(plan::Args),
+    /// Design a network that carries a storm, or say what to add to yours
+    #[command(visible_alias = "plan")]
+    Design(plan::Args),
     /// Turn a node's folder into all that a fresh Raspberry Pi needs
     Pi(pi::Args),
     /// Write the web site from which residents install the app on their phones
@@ -97,7 +98,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Radio(args) => radio::run(args),
         Command::Pi(args) => pi::run(args),
         Command::Site(args) => site::run(args),
-        Command::Plan(args) => plan::run(args),
+        Command::Design(args) => plan::run(args),
         Command::Run(args) => run::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Scenario(args) => scenario::run(args),

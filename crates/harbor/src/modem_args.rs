@@ -19,7 +19,7 @@ impl ModemArgs {
         region.equip(kind);
         if own.iter().zip(&region.channels).any(|(own, channel)| own.is_some() && *own != channel.lora()) {
             warn(
-                "--modem replaces the channels' own tunings with the lab's; leave it out to play the region as planned",
+                "--modem replaces the channels' own tunings with the lab's; leave it out to play the region as designed",
             );
         }
     }

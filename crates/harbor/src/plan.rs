@@ -1,4 +1,4 @@
-//! `harbor plan`: plays a storm on the operator's own region, and designs a network that carries it.
+//! `harbor design`: plays a storm on the operator's own region, and designs a network that carries it.
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -25,14 +25,14 @@ const BAR_STEPS: u64 = 100;
 /// A drill is played in real time, so its cut is short. The rest lets the mail settle.
 const DRILL_CUT: Duration = Duration::from_secs(180);
 const DRILL_AFTER: Duration = Duration::from_secs(600);
-const PLANNED_HEADER: &str = "# Planned by `harbor plan`, which knows no terrain. Check each link's line of sight, each radio hop,\n\
+const PLANNED_HEADER: &str = "# Written by `harbor design`, which knows no terrain. Check each link's line of sight, each radio hop,\n\
     # the addresses and the modems' ports on site.\n";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The region file
     region: PathBuf,
-    /// Write the planned network as a new region file, with every modem and address
+    /// Write the designed network as a new region file, with every modem and address
     #[arg(long, value_name = "FILE")]
     write: Option<PathBuf>,
     /// The page to write [default: plan.html beside the region file]
@@ -44,11 +44,17 @@ pub struct Args {
     /// The most additions to a built network; 0 only judges the region [default: 12, or 3 in a large region]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=20))]
     steps: Option<u8>,
-    /// Add up to this many spare Wi-Fi links, which keep people connected when a site is lost
+    /// Add up to this many redundant Wi-Fi links, which keep people connected when a site is lost
     // In four counties, five spares cut the residents whom the worst loss of one site strands by 79% or more, for 14% to
     // 35% on the price. It is off as no number is right for every county. Turn it on where the page's worst loss is more
     // than the county can accept. See journal/network-design.md, "A valley and islands".
-    #[arg(long, value_name = "LINKS", default_value_t = 0, conflicts_with = "budget")]
+    #[arg(
+        long = "redundant-links",
+        alias = "spares",
+        value_name = "LINKS",
+        default_value_t = 0,
+        conflicts_with = "budget"
+    )]
     spares: u8,
     /// Lay out the radio channels anew, as is done for a draft that has one channel for all
     // It frees the search from the channels that the region has. That gain was not measured. It is off as a built region
@@ -67,10 +73,10 @@ pub struct Args {
     /// Tune each channel that states no tuning in this band
     #[arg(long, value_parser = one_of(&Band::WORDS))]
     band: Option<Band>,
-    /// The longest Wi-Fi link to plan; 0 plans none
+    /// The longest Wi-Fi link to add; 0 adds none
     #[arg(long, value_name = "KM", default_value_t = 15.0, value_parser = kilometres)]
     wifi_km: f64,
-    /// The longest radio hop to plan; 0 plans none [default: the slowest tuning's range, or 20 if untuned]
+    /// The longest radio hop to add; 0 adds none [default: the slowest tuning's range, or 20 if untuned]
     #[arg(long, value_name = "KM", value_parser = kilometres)]
     radio_km: Option<f64>,
     /// The frequencies that new channels may use, the best first [default: the band's]
@@ -94,7 +100,7 @@ pub struct Args {
     /// How many simulations run at once, each with up to 1 GB for 40,000 residents [default: one a core]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
-    /// Plan nothing, but write the storm into this folder with a short cut, for `harbor run`
+    /// Design nothing, but write the storm into this folder with a short cut, for `harbor run`
     #[arg(long, value_name = "FOLDER", conflicts_with_all = [
         "write", "to", "hours", "steps", "spares", "afresh", "retune", "keep_channels", "wifi_km", "radio_km", "frequencies", "fill_band", "budget", "shorten", "jobs"
     ])]
@@ -146,7 +152,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shares_air = region.channels.iter().any(|it| it.members.iter().any(|member| guests.contains(member)));
     ensure!(
         !(shares_air && (args.afresh || args.retune)),
-        "another county shares a channel, so the plan may only add, and can't use --afresh or --retune"
+        "another county shares a channel, so the design may only add, and can't use --afresh or --retune"
     );
     let residents = residents(&survey, &args.region)?;
     survey.region.infer_modems();
@@ -171,7 +177,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     ensure!(
         args.spares == 0 && !args.retune || args.steps != Some(0),
-        "--steps 0 only judges the region, so it can't add --spares, or --retune"
+        "--steps 0 only judges the region, so it can't add --redundant-links, or --retune"
     );
     // A mistake in the path should not come to light after ten minutes.
     let path = args.to.unwrap_or_else(|| args.region.with_file_name("plan.html"));
@@ -200,7 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "--afresh and --frequencies need a channel that states its band and tuning, as `harbor region import` writes"
     );
     if survey.dispatch_sites().is_empty() {
-        warn("no node has \"dispatch = true\" or a desk, so the plan can't say who reaches one");
+        warn("no node has \"dispatch = true\" or a desk, so the design can't say who reaches one");
     }
 
     let MoneyArgs { budget, modem_price, wifi_price, wifi_km_price, node_price } = args.money;
@@ -249,7 +255,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             write_new(path, &(PLANNED_HEADER.to_owned() + &planned.to_toml()), &planned)?;
         }
         None if findings.planned.is_some() => {
-            _ = say!("With --write FILE, it also writes the plan as a region file.")?
+            _ = say!("With --write FILE, it also writes the design as a region file.")?
         }
         None => {}
     }
@@ -305,7 +311,7 @@ fn residents(survey: &Survey, path: &Path) -> anyhow::Result<Vec<u32>> {
     let total: u64 = counts.iter().copied().map(u64::from).sum();
     ensure!(
         total <= MOST_RESIDENTS,
-        "the region has {total} residents, and a plan can have {MOST_RESIDENTS} at most"
+        "the region has {total} residents, and a design can have {MOST_RESIDENTS} at most"
     );
     Ok(counts)
 }

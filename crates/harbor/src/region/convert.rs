@@ -99,7 +99,7 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
     imported.notes.iter().for_each(warn);
     if let Some(complaint) = audit(&imported.survey).unreachable {
         warn(format_args!(
-            "with radios that carry {range_km} km, {complaint}; `harbor plan --write` designs a network that does"
+            "with radios that carry {range_km} km, {complaint}; `harbor design --write` designs a network that does"
         ));
     }
     let text = IMPORT_HEADER.to_owned() + &imported.survey.to_toml();

@@ -190,7 +190,7 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
             (trial, losses(bench)?)
         } else {
             let whole = Bench { storm: whole.storm, ..*bench };
-            beside(&whole, &region, bench, "the planned network", losses)
+            beside(&whole, &region, bench, "the designed network", losses)
                 .map(|(trial, losses)| (Some(trial), losses))?
         };
         anyhow::Ok(Outcome { method: Some(method), region, spares: spares.len(), trial, losses })

@@ -62,7 +62,7 @@ test("the plan says what to add, where, and what a lost site does", async (conte
 
   await plan(10, 1);
   await card("Where it all goes").getByText("Dale to Quay <b>").first().waitFor();
-  assert.match(await card("The plan").innerText(), /takes 1 new Wi-Fi link/);
+  assert.match(await card("The design").innerText(), /takes 1 new Wi-Fi link/);
   assert.match(harbor("region validate planned-10-1.toml").toString(), /links: 1/);
 
   // A network with a second channel is no draft, so it keeps what it has and gets ranked additions.
@@ -70,7 +70,7 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   harbor("region import built.csv built.toml --band eu868");
   harbor("plan built.toml --steps 1 --hours 2");
   await page.goto(link);
-  const first = card("The plan").getByRole("row", { name: /1\. A Wi-Fi link from .*Quay <b>.* \d+%/ });
+  const first = card("The design").getByRole("row", { name: /1\. A Wi-Fi link from .*Quay <b>.* \d+%/ });
   assert(
     parseInt(await first.getByRole("cell").last().innerText()) >= 90,
     "the link takes nearly all mail off the air",

@@ -45,7 +45,7 @@ pub fn card(findings: &Findings) -> Markup {
                 }
                 @if spectrum.like().radio.band != Some(Band::Other) {
                     "A new channel's power is lawful with the antennas of its sites. One that states none is taken to have " (Antenna::USUAL) ". "
-                    "For a stronger one, state antenna_dbi in the region file, and plan again. "
+                    "For a stronger one, state antenna_dbi in the region file, and design it again. "
                 }
                 @if lab.channels.iter().any(|channel| channel.radio.band == Some(Band::Eu866)) {
                     "The channels in eu866 are lawful only as the region file declares: a node sets one fixed power, so the modems must lower it by themselves. "

@@ -48,9 +48,9 @@ pub fn new_equipment(findings: &Findings) -> String {
     });
     let spares =
         Some(findings.planned.as_ref().map_or(0, |planned| planned.spares)).filter(|&count| count > 0);
-    let spares = spares.map(|count| format!(" ({count} of them spare)")).unwrap_or_default();
+    let spares = spares.map(|count| format!(" ({count} of them redundant)")).unwrap_or_default();
     format!(
-        "The plan takes {links}{spares} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}{}",
+        "The design takes {links}{spares} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}{}",
         money(price),
         over.unwrap_or_default(),
         unwired(findings).unwrap_or_default()
@@ -168,7 +168,7 @@ pub fn parts(findings: &Findings) -> Markup {
     let whole =
         html! { th scope="row" { strong { "The whole network" } } td {} td { strong { (money(total)) } } };
     let new = findings.planned.as_ref().map(|_| html! {
-        th scope="row" { "Of that, the plan's links and modems" } td {} td { (money(new_price(findings))) }
+        th scope="row" { "Of that, the design's links and modems" } td {} td { (money(new_price(findings))) }
     });
     let Prices { node, modem, wifi, wifi_km } = prices;
     let whose = if prices == Prices::GUESSED {

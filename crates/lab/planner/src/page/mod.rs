@@ -34,7 +34,7 @@ pub fn page(findings: &Findings) -> String {
     let fiber = (0..).map(LinkId).zip(&region.links).filter(|(_, link)| link.medium == Medium::Fiber);
     scene.cut_links.extend(fiber.map(|(id, _)| id));
     let which =
-        if findings.planned.is_some() { "This and all that follows is the planned network. " } else { "" };
+        if findings.planned.is_some() { "This and all that follows is the designed network. " } else { "" };
     let mut map_note = format!(
         "{which}Each channel and node is at its fullest, and even a good channel fills in the burst."
     );
@@ -72,7 +72,7 @@ pub fn page(findings: &Findings) -> String {
         (equipment::installation(findings))
         (equipment::parts(findings))
     };
-    frame::standalone(&format!("{}: storm plan", region.name), content)
+    frame::standalone(&format!("{}: network design", region.name), content)
 }
 
 /// The storm ends with the cut, so nothing is known of a longer wait.
@@ -97,7 +97,7 @@ fn caveat(findings: &Findings) -> Option<String> {
     (times > 1).then(|| {
         format!(
             "To save time, these were compared in a storm {times} times shorter. Its waits run long, so read them \
-            only against each other. The plan's figures at the top of the page are from the whole storm."
+            only against each other. The design's figures at the top of the page are from the whole storm."
         )
     })
 }

@@ -11,7 +11,7 @@ use crate::growth::Growth;
 use crate::{Addition, Findings, Method, Waits, prices};
 
 const DESIGNED: &str = "The region's links are kept, and its radio channels are laid out anew. These designs were \
-    simulated. The plan is the cheapest that passes the test with room for chance, or else the nearest to passing.";
+    simulated. The chosen design is the cheapest that passes the test with room for chance, or else the nearest to passing.";
 const GROWN: &str = "All of the region's equipment is kept. Each addition gained the most, or with a budget the most for its price, on top of \
     those before it. The gain is in the mean wait, where an emergency counts as twenty texts.";
 
@@ -27,7 +27,7 @@ pub fn card(findings: &Findings) -> Markup {
         br;
         p { (new_equipment(findings)) " The page ends with the list of parts." }
     };
-    parts::card("The plan", note, body)
+    parts::card("The design", note, body)
 }
 
 fn spare_links(findings: &Findings) -> &[Link] {
@@ -49,11 +49,11 @@ fn designs(findings: &Findings, ladder: &Ladder) -> Markup {
     let (best, spares) = (findings.best(), spare_links(findings).len() as u64);
     let difference = match spares {
         0 => (findings.shortening > 1).then(|| "in the whole storm".to_owned()),
-        _ => Some(format!("with {}", words::counted(spares, "spare link"))),
+        _ => Some(format!("with {}", words::counted(spares, "redundant link"))),
     };
     let last = difference.as_ref().map(|difference| {
         row(
-            html! { strong { "The plan" } ", " (difference) },
+            html! { strong { "The design" } ", " (difference) },
             new_price(findings),
             &best.region,
             best.waits(),
@@ -63,7 +63,7 @@ fn designs(findings: &Findings, ladder: &Ladder) -> Markup {
         let name = match index.cmp(&ladder.chosen) {
             std::cmp::Ordering::Less => html! { "Cheaper" },
             std::cmp::Ordering::Equal if difference.is_some() => html! { "Chosen" },
-            std::cmp::Ordering::Equal => html! { strong { "The plan" } },
+            std::cmp::Ordering::Equal => html! { strong { "The design" } },
             std::cmp::Ordering::Greater => html! { "Dearer" },
         };
         row(name, design.price, &design.region, design.waits)
@@ -94,7 +94,7 @@ fn additions(findings: &Findings, growth: &Growth) -> Markup {
         html! {
             (row_heading(&spare.describe(&findings.best().region)))
             td { (money(spare.price(&findings.ground))) }
-            td { "spare" }
+            td { "redundant" }
         }
     });
     let retuning = growth.retuning.iter().map(|it| {

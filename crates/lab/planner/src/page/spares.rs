@@ -28,11 +28,11 @@ pub fn card(findings: &Findings) -> Markup {
     });
     let rows = [row("None", 0.0, Risk::of(region, ground))].into_iter().chain(spares);
     let body = html! {
-        (table(&["Spare", "Price", "Sites whose loss cuts others off", "Residents cut off by the worst"], rows))
+        (table(&["Link", "Price", "Sites whose loss cuts others off", "Residents cut off by the worst"], rows))
         p.note { (how_to_add(findings)) }
     };
     let has_some = findings.planned.as_ref().is_some_and(|planned| planned.spares > 0);
-    parts::card(if has_some { "Further spare links" } else { "Spare links" }, NOTE, body)
+    parts::card(if has_some { "Further redundant links" } else { "Redundant links" }, NOTE, body)
 }
 
 /// For a terminal.
@@ -44,7 +44,7 @@ pub fn summary(findings: &Findings) -> Option<String> {
         format!(
             "The loss of one site can cut off {}. With {}, priced at {}, that falls to {}. {}",
             words::counted(before, "resident"),
-            words::counted(findings.spares.len() as u64, "spare link"),
+            words::counted(findings.spares.len() as u64, "redundant link"),
             money(price),
             words::count(after),
             how_to_add(findings)
@@ -54,7 +54,7 @@ pub fn summary(findings: &Findings) -> Option<String> {
 
 fn how_to_add(findings: &Findings) -> String {
     format!(
-        "To add them, plan again with --spares {}.",
+        "To add them, design it again with --redundant-links {}.",
         findings.ground.options.spares + findings.spares.len()
     )
 }

@@ -13,7 +13,7 @@ use crate::{Assessment, Findings, Waits};
 const MOST_NAMES: usize = 30;
 
 pub fn networks(findings: &Findings) -> Vec<(&'static str, &Assessment)> {
-    let planned = findings.planned.as_ref().map(|planned| ("With the plan", &planned.network));
+    let planned = findings.planned.as_ref().map(|planned| ("With the design", &planned.network));
     [(today(findings), &findings.today)].into_iter().chain(planned).collect()
 }
 
@@ -40,7 +40,7 @@ pub fn heading(findings: &Findings) -> Markup {
 pub fn headlines(findings: &Findings) -> Markup {
     let (ground, best) = (&findings.ground, findings.best());
     let served = ground.population() - ground.residents_at(&best.stranded);
-    let when = if findings.planned.is_some() { " with the plan" } else { "" };
+    let when = if findings.planned.is_some() { " with the design" } else { "" };
     let who =
         format!("of {} residents can reach {}{when}", words::count(ground.population()), help(findings));
     let (worst_loss, if_lost) = match findings.losses.first().filter(|loss| loss.cut_off > 0) {
@@ -58,7 +58,7 @@ pub fn headlines(findings: &Findings) -> Markup {
         findings
             .planned
             .as_ref()
-            .map(|_| ("is the price of the plan's links and modems", money(new_price(findings)))),
+            .map(|_| ("is the price of the design's links and modems", money(new_price(findings)))),
     );
     parts::tiles(tiles)
 }

@@ -27,7 +27,7 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
     let mut lines = vec![test(), line(today(findings), &findings.today)];
     lines.extend(notes_on_today(findings).map(|note| format!("  {note}")));
     if let Some(planned) = &findings.planned {
-        lines.push(line("With the plan", &planned.network));
+        lines.push(line("With the design", &planned.network));
         lines.push(new_equipment(findings));
         if let Method::Grown(growth) = &planned.method {
             lines.extend(growth.retuning.iter().map(|it| {
@@ -62,7 +62,7 @@ pub fn test() -> String {
     )
 }
 
-/// What to call the region without the plan.
+/// What to call the region without the design.
 pub fn today(findings: &Findings) -> &'static str {
     if findings.is_of_draft() { "As drafted" } else { "As it is" }
 }
@@ -79,7 +79,7 @@ pub fn notes_on_today(findings: &Findings) -> impl Iterator<Item = String> {
     });
     let rough = (times > 1).then(|| {
         format!(
-            "The waits without the plan are rough, as they are scaled up from a storm {times} times shorter."
+            "The waits without the design are rough, as they are scaled up from a storm {times} times shorter."
         )
     });
     assumed.into_iter().chain(rough)
@@ -219,7 +219,7 @@ pub fn why_not(findings: &Findings) -> Vec<String> {
     let has_permit = findings.ground.survey.premises.iter().any(|site| site.permit > Permit::Plain);
     if is_european && !has_permit && network.limits.first().is_some_and(|limit| limit.modem.is_some()) {
         reasons.push(
-            "Europe has four more channels, with more power and duty, for sites whose modems adapt their power. The plan \
+            "Europe has four more channels, with more power and duty, for sites whose modems adapt their power. The design \
             uses those only where the region file declares adaptive_power."
                 .into(),
         );

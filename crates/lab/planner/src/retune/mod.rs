@@ -185,6 +185,6 @@ impl Retuning {
             words += " Members move between channels, so sign with --renumber.";
         }
         words
-            + " A radio node that is off while the plan spreads will need a visit. With --keep-channels, the plan only adds."
+            + " A radio node that is off while the plan spreads will need a visit. With --keep-channels, the design only adds."
     }
 }

@@ -159,12 +159,12 @@ fn spare_links_keep_a_valley_connected_when_a_site_is_lost() {
     assert!(
         verdict(&bare)
             .join("\n")
-            .contains("can cut off 60 residents. With 1 spare link, priced at 330, that falls to 0")
+            .contains("can cut off 60 residents. With 1 redundant link, priced at 330, that falls to 0")
     );
 
     let ring = findings(chain, &[], Options { spares: 3, ..options() });
     assert_eq!((worst(&ring), wifi_links(&ring.region()), ring.spares.len()), (0, 5, 0));
-    assert!(page(&ring).contains("1 new Wi-Fi link (1 of them spare)"));
+    assert!(page(&ring).contains("1 new Wi-Fi link (1 of them redundant)"));
     assert_eq!(worst(&plan(3)), 0);
 }
 
@@ -186,8 +186,8 @@ fn a_design_is_lawful_with_a_strong_antenna_and_its_page_has_one_price_with_spar
     let after = |words: &str| {
         page.split_once(words).and_then(|(_, rest)| rest.split(['<', '.']).next()).expect(words)
     };
-    let row = format!("<strong>The plan</strong>{}</th><td>", after("<strong>The plan</strong>"));
-    assert!(row.contains("spare link") && page.contains("As drafted") && !page.contains("As it is"));
+    let row = format!("<strong>The design</strong>{}</th><td>", after("<strong>The design</strong>"));
+    assert!(row.contains("redundant link") && page.contains("As drafted") && !page.contains("As it is"));
     assert_eq!(after(&row), after("priced at "));
 }
 

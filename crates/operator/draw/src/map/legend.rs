@@ -28,7 +28,7 @@ pub(super) fn of(scene: &Scene, shapes: &Shapes) -> Markup {
                 }
             }
             @if region.links.iter().any(|link| link.window.is_some()) {
-                li { (swatch("link wifi windowed")) "planned windows" }
+                li { (swatch("link wifi windowed")) "scheduled link" }
             }
             @if has(|shape| matches!(shape, Shape::Area(_))) {
                 li { (sample(html! { circle.channel r="6.5" data-heat="1" {} })) "radio channel" }

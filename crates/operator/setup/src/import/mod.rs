@@ -81,7 +81,7 @@ fn build(sheet: &Sheet, path: &Path, options: &ImportOptions) -> Result<Imported
     wiring::add_channels(&mut survey.region, &sites, options).map_err(FileError::new)?;
     if sites.iter().all(|site| site.residents.is_none()) {
         notes
-            .push("there are no \"residents\", so `harbor plan` will have to guess where people live; give that heading \
+            .push("there are no \"residents\", so `harbor design` will have to guess where people live; give that heading \
             to the column that counts who would come to each site".into());
     }
     // Whatever the region file would refuse, such as a malformed host, is refused before it is written.
