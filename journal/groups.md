@@ -28,6 +28,20 @@ What is left open is in [security.md](../docs/reference/security.md#groups).
 Taking changes only from members makes the result depend on their order, so lists need repair. Sending the whole list at each mismatch would cost 31 lists of 1.5 kB whenever one text crossed one change.
 A probe of 13 bytes and a pull of 9 bytes a member are used instead. In a group of 32, a lone change costs 31 messages, and two additions that cross cost under 320, where everyone telling everyone would cost 992.
 
+## A blocked member
+
+A block first discarded his changes with all else that he sent. So her next post went to someone whom he had removed and missed someone whom he had added, and she did not hear that he had left or had removed her.
+His words got through all the same: a name that he gave the group or a newcomer reached her in the next repair, from another member.
+
+| option | why not, or why |
+| --- | --- |
+| Take only his removals | A newcomer still misses her post, and his names still come at second hand |
+| Ask another member whenever he changes something | It is wrong for a round trip, or for days if the others are away |
+| Let his upkeep through the block, with receipts | Its positions would open gaps for all that was discarded, and its receipts would show him the block |
+| Discard the message but hear its word, and mark each name with its author | Built. It costs 4 bytes a name |
+
+Her app answers his probes, as it already sent him its own, so he can tell that it is running. The random trials below are also played with one app that has blocked two others.
+
 ## What random trials found
 
 The client's test has six apps make up to 24 changes, with deliveries in any order and nobody writing afterwards. The first rules looked complete, and were not. Each row is the first seed that failed after the fix before it.

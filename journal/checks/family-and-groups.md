@@ -7,9 +7,9 @@ A model that wrote none of this tried it on real processes, by script and in bro
 | A script's text to a group went to a member who had been removed | `send` did not collect mail, so the word stayed at the gateway | It collects first. `removed_member_gets_scripts_text` |
 | The first private message to a fellow member came from "Unknown" | A receipt for the group's mail counted as an answer | Only private mail counts. A test in the desktop's `groups.rs` |
 | After clearing a conversation or restoring a backup, she could not end a call for supplies on the page | The box was offered only while her own history had the call | She can always ask for the box. A step in `family.test.js` |
-| Someone who has blocked a member doesn't hear that he has removed another | A change goes only from its author, and a block discards it. The lists agree after the group's next message | Open. `removal_by_blocked_member_unheard` |
+| Someone who has blocked a member doesn't hear that he has removed another | A change goes only from its author, and a block discards it. The lists agree after the group's next message | The list takes his word, and his names are hidden. `removal_by_blocked_member_unheard` |
 
-For the last, taking a blocked member's changes would let him put names on her screen, and having every member pass each change on costs the square of the group's size. Taking only his removals may do, and was not tried.
+For the last, taking a blocked member's changes would let him put names on her screen, and having every member pass each change on costs the square of the group's size. [The design](../groups.md#a-blocked-member) has what was done.
 
 ## What held
 

@@ -14,7 +14,7 @@ use crate::clock::LEAST_LEAP;
 use crate::log::Entry;
 use crate::state::{Block, Blocked, Conversation, Table};
 use crate::wire::Written;
-use crate::{Discard, Error, Event, Now, Storage, Trust};
+use crate::{Body, Discard, Error, Event, Now, Storage, Trust};
 
 /// Of one contact. Past this the oldest is forgotten, and is kept if it comes again after the block.
 const MOST_REMEMBERED: usize = 4096;
@@ -54,6 +54,7 @@ impl<S: Storage> Client<S> {
         &mut self,
         conversation: &Conversation,
         message: &Message,
+        body: &Body,
     ) -> Result<(), Stop> {
         let (Message { entry, fingerprints, left }, mut all) = (message, self.blocked(conversation.handle)?);
         let is_it = |blocked: &&Blocked| match blocked.fingerprint {
@@ -74,6 +75,7 @@ impl<S: Storage> Client<S> {
             });
             let latest = &all[all.len().saturating_sub(MOST_REMEMBERED)..];
             self.records.put(Table::Blocked, conversation.handle.into(), &latest);
+            self.groups.overhear(from, body);
         }
         Err(Discard::Blocked.into())
     }

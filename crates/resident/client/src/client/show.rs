@@ -36,7 +36,7 @@ impl<S: Storage> Client<S> {
         let written = opened.expected.is_dated.then(|| take_date(&mut packed)).transpose()?;
         let (mut message, extras) = self.read(conversation, &opened, number, &mut packed)?;
         let body = Body { class, packed: Some(opened.plain.slice_ref(packed)) };
-        self.check_blocks(conversation, &message)?;
+        self.check_blocks(conversation, &message, &body)?;
         if body.awaits_model() {
             return Err(Stop::NoModel);
         }

@@ -1,9 +1,11 @@
 //! Groups: who gets a copy, whose word changes the list, and that the lists come to agree.
 
+use std::collections::BTreeSet;
+
 use harbor_bundle::Class;
 use harbor_client::{
-    Body, Draft, Error, Event, Group, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, MOST_MEMBERS,
-    Member, MessageId, Part, Post, Trust,
+    Body, Draft, Error, Event, Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup,
+    MOST_MEMBERS, Member, MessageId, Part, Post, Trust,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -41,6 +43,31 @@ impl World {
         let outcome = self.apps[who].edit_group(self.now, FAMILY, edit);
         self.pump(who);
         outcome
+    }
+
+    fn rename(&mut self, who: usize, name: &str) -> Result<(), Error> {
+        self.apply(who, GroupEdit { name: Some(name.into()), ..GroupEdit::default() })
+    }
+
+    fn block(&mut self, who: usize, other: usize) -> Result<(), Error> {
+        let card = self.card(other);
+        self.apps[who].add_contact(card, "")?;
+        self.apps[who].set_trust(self.now, &card.key, Trust::Blocked)
+    }
+
+    /// Every name that the app has ever given the group, or this member.
+    fn names_seen(&self, who: usize, member: usize) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
+        for event in self.history(who).iter() {
+            let Event::Group(GroupEvent::Changed { group, changes, .. }) = event else { continue };
+            let them = group.members.iter().chain(&group.former).filter(|it| it.card == self.card(member));
+            names.extend(them.map(|it| it.name.clone()).chain([group.name.clone()]));
+            names.extend(changes.iter().filter_map(|change| match change {
+                GroupChange::Named(name) => Some(name.clone()),
+                _ => None,
+            }));
+        }
+        names.into_iter().filter(|name| !name.is_empty()).collect()
     }
 
     fn post(&mut self, who: usize, text: &str) -> Result<(), Error> {
@@ -86,7 +113,8 @@ impl World {
 
     /// What a dishonest app could send: a change that gives someone any turn.
     fn claim(&mut self, from: usize, to: usize, (subject, turn): (usize, u64)) {
-        let entry = (Member { card: self.card(subject), name: String::new(), is_walk_up: false }, turn);
+        let entry =
+            (Member { card: self.card(subject), name: String::new(), is_walk_up: false }, turn, [0u8; 4]);
         let said = (FAMILY, [0u8; 3], 1u8, None::<()>, vec![entry]);
         let body = Body::wordless().with(Part::Group(postcard::to_allocvec(&said).expect("it encodes")));
         assert_eq!(body.in_group(), Some(InGroup::Upkeep(FAMILY)));
@@ -246,21 +274,74 @@ fn a_group_that_a_backup_lacks_comes_back_with_its_next_message() -> Result<(), 
     Ok(())
 }
 
+#[test]
+fn a_blocked_member_changes_the_list_and_shows_no_words() -> Result<(), Error> {
+    let mut world = World::with_group(5, 4);
+    world.block(A, B)?;
+    world.edit(B, &[E], &[C])?;
+    world.rename(B, "An insult")?;
+    world.post(B, "Another")?;
+    world.flush();
+    world.assert_members(&[A, B, D, E]);
+    world.restart(A);
+    world.post(A, "The key is under the mat")?;
+    world.calm(3);
+    assert_eq!([A, B, C, D, E].map(|who| world.posts(who).len()), [0, 0, 0, 2, 2]);
+    world.edit(B, &[], &[B])?;
+    world.rename(D, "Kin")?;
+    world.flush();
+    world.assert_members(&[A, D, E]);
+    assert_eq!(Vec::from_iter(world.names_seen(A, E)), ["Family", "Kin"]);
+    Ok(())
+}
+
+#[test]
+fn a_blocked_member_can_remove_her_and_cannot_bring_her_back() -> Result<(), Error> {
+    let mut world = World::with_group(2, 2);
+    world.block(A, B)?;
+    world.edit(B, &[], &[A])?;
+    world.calm(3);
+    world.assert_members(&[B]);
+    world.edit(B, &[A], &[])?;
+    world.calm(3);
+    assert_eq!(world.family(A), None);
+    Ok(())
+}
+
+#[test]
+fn names_that_someone_blocked_wrote_are_not_shown_at_second_hand() -> Result<(), Error> {
+    let mut world = World::with_group(5, 3);
+    world.block(D, B)?;
+    world.rename(B, "An insult")?;
+    world.edit(B, &[E], &[])?;
+    world.calm(1);
+    world.edit(A, &[D], &[])?;
+    world.calm(3);
+    world.assert_members(&[A, B, C, D, E]);
+    assert_eq!([C, D].map(|who| world.names_seen(who, E).len()), [3, 0]);
+    Ok(())
+}
+
 /// Nobody writes after the changes, so only the apps' own words can bring the lists together.
 #[test]
 fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
     const APPS: usize = 6;
     let seeds = std::env::var("GROUP_SEEDS").map_or(40, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    for (seed, has_block) in (0..seeds).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut world, rng) =
             (World::with_group(APPS, 3), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        // Someone who has blocked another takes no invitation from them, so she is never removed.
+        if has_block {
+            [B, D].into_iter().for_each(|other| world.block(A, other).unwrap());
+        }
         let share = rng.random_range(0.05..0.7);
         for step in 0..rng.random_range(2..25) {
             let [who, other] = [(); 2].map(|()| rng.random_range(0..APPS));
             let outcome = match rng.random_range(0..9) {
                 0..4 => world.edit(who, &[other], &[]),
+                4..6 if has_block && other == A => Ok(()),
                 4..6 => world.edit(who, &[], &[other]),
-                6 => world.apply(who, GroupEdit { name: Some(step.to_string()), ..GroupEdit::default() }),
+                6 => world.rename(who, &step.to_string()),
                 7 => world.post(who, "ok"),
                 _ => {
                     world.restart(who);
@@ -286,7 +367,8 @@ fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
                     assert!(!world.listed(other).contains(&who), "seed {seed}: {other} lists {who}");
                 } else {
                     assert_eq!(world.listed(other), world.listed(who), "seed {seed}: {other} and {who}");
-                    assert_eq!(world.family(other).unwrap().name, ours.name, "seed {seed}");
+                    let may_hide_name = has_block && [who, other].contains(&A);
+                    assert!(may_hide_name || world.family(other).unwrap().name == ours.name, "seed {seed}");
                 }
             }
         }

@@ -3,7 +3,7 @@
 use harbor_bundle::{Class, Instant};
 
 use super::MOST_GROUPS;
-use super::list::{Entry, List, MOST_ENTRIES, Piece, Summary, Title};
+use super::list::{Author, Entry, List, MOST_ENTRIES, Piece, Summary, Title, start_of};
 use super::word::{Said, Word};
 use crate::client::Client;
 use crate::seal::{Secret, is_usable};
@@ -85,7 +85,7 @@ impl<S: Storage> Client<S> {
     fn joined_list(&mut self, now: Instant, id: GroupId) -> Result<List, Error> {
         self.drive(now)?;
         let is_joined = self.group(id).is_some_and(|group| group.is_joined);
-        Ok(self.groups.0.get(&id).filter(|_| is_joined).ok_or(GroupError::NotJoined)?.list.clone())
+        Ok(self.groups.replicas.get(&id).filter(|_| is_joined).ok_or(GroupError::NotJoined)?.list.clone())
     }
 
     fn change_list(
@@ -96,7 +96,8 @@ impl<S: Storage> Client<S> {
         mut edit: GroupEdit,
     ) -> Result<(), Error> {
         edit.add.iter_mut().for_each(|member| member.card.home = self.full_name(member.card.home));
-        let (me, piece, mut after) = (self.card().key, piece_for(before, edit)?, before.clone());
+        let me = self.card().key;
+        let (piece, mut after) = (piece_for(before, edit, start_of(&me))?, before.clone());
         let changes = after.join(piece.clone());
         let newcomers = Vec::from_iter(after.members().filter(|key| !before.has(key) && *key != me));
         if !newcomers.is_empty() && after.members().count() > MOST_MEMBERS {
@@ -106,6 +107,9 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         self.with_group(id, |client, replica| {
+            if after.title != before.title {
+                replica.name.clone_from(&after.title.text);
+            }
             replica.list = after;
             newcomers.iter().for_each(|key| replica.forget_peer(key));
             replica.review_denials(now, me);
@@ -131,7 +135,11 @@ impl<S: Storage> Client<S> {
     }
 }
 
-fn piece_for(list: &List, GroupEdit { name, mut add, remove }: GroupEdit) -> Result<Piece, Error> {
+fn piece_for(
+    list: &List,
+    GroupEdit { name, mut add, remove }: GroupEdit,
+    by: Author,
+) -> Result<Piece, Error> {
     add.retain(|member| !list.has(&member.card.key));
     if name.as_ref().is_some_and(|name| name.len() > LONGEST_NAME_BYTES) {
         return Err(Error::NameTooLong);
@@ -144,8 +152,11 @@ fn piece_for(list: &List, GroupEdit { name, mut add, remove }: GroupEdit) -> Res
     }
     let removed = remove.iter().filter(|key| list.has(key)).map(|key| &list.entries[key].member);
     let entries =
-        add.iter().chain(removed).map(|it| Entry::new(it, list.turn_of(&it.card.key) + 1)).collect();
-    let title =
-        name.filter(|name| *name != list.title.text).map(|text| Title { turn: list.title.turn + 1, text });
+        add.iter().chain(removed).map(|it| Entry::new(it, list.turn_of(&it.card.key) + 1, by)).collect();
+    let title = name.filter(|name| *name != list.title.text).map(|text| Title {
+        turn: list.title.turn + 1,
+        text,
+        by,
+    });
     Ok(Piece { title, entries })
 }

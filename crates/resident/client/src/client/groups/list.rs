@@ -21,11 +21,15 @@ const LONGEST_LEAP: u64 = 1 << 16;
 /// Stands for a list. If two should share one, they go unrepaired only until the next change.
 pub type Digest = [u8; 3];
 
+/// The start of the key of whoever wrote a name. It goes wherever the name does, so that a block holds at second hand.
+pub type Author = [u8; 4];
+
 /// Of two with one turn, the later in the alphabet holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Title {
     pub turn: u64,
     pub text: String,
+    pub by: Author,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +37,7 @@ pub struct Entry {
     pub member: Member,
     /// How often they have been added or removed, so it is odd while they are a member.
     pub turn: u64,
+    pub by: Author,
 }
 
 /// Some of a list.
@@ -59,7 +64,7 @@ pub fn is_in(turn: u64) -> bool {
     turn % 2 == 1
 }
 
-fn start_of(key: &ResidentKey) -> [u8; 8] {
+pub fn start_of<const BYTES: usize>(key: &ResidentKey) -> [u8; BYTES] {
     std::array::from_fn(|index| key.0[index])
 }
 
@@ -69,9 +74,13 @@ fn is_in_reach(turn: u64, ours: u64) -> bool {
 
 impl Entry {
     /// Nobody new learns the name of someone who has gone.
-    pub fn new(member: &Member, turn: u64) -> Self {
+    pub fn new(member: &Member, turn: u64, by: Author) -> Self {
         let length = if is_in(turn) { member.name.floor_char_boundary(LONGEST_MEMBER_NAME_BYTES) } else { 0 };
-        Self { member: Member { name: member.name[..length].to_owned(), ..*member }, turn }
+        Self { member: Member { name: member.name[..length].to_owned(), ..*member }, turn, by }
+    }
+
+    fn at(&self, turn: u64) -> Self {
+        Self::new(&self.member, turn, self.by)
     }
 
     pub fn key(&self) -> ResidentKey {
@@ -111,7 +120,7 @@ impl List {
     pub fn beyond(&self, theirs: &Summary, always: &[ResidentKey]) -> Vec<Piece> {
         let title = (self.title > theirs.title).then(|| self.title.clone());
         let is_news = |entry: &&Entry| Some(&entry.turn) > theirs.turns.get(&start_of(&entry.key()));
-        let news = self.entries.values().filter(is_news).map(|entry| Entry::new(&entry.member, entry.turn));
+        let news = self.entries.values().filter(is_news).map(|entry| entry.at(entry.turn));
         let (common, rest): (Vec<_>, Vec<_>) = news.partition(|entry| always.contains(&entry.key()));
         let chunks = rest.chunks(ENTRIES_A_PIECE).chain(rest.is_empty().then_some(&[][..]));
         let pieces = chunks.map(|chunk| Piece { title: title.clone(), entries: [&common, chunk].concat() });
@@ -120,7 +129,7 @@ impl List {
 
     /// The piece that gives someone whom it has listed this turn.
     pub fn turning(&self, key: &ResidentKey, turn: u64) -> Piece {
-        let entry = self.entries.get(key).map(|entry| Entry::new(&entry.member, turn));
+        let entry = self.entries.get(key).map(|entry| entry.at(turn));
         Piece { title: None, entries: Vec::from_iter(entry) }
     }
 
@@ -134,13 +143,13 @@ impl List {
             changes.extend((title.text != self.title.text).then(|| GroupChange::Named(title.text.clone())));
             self.title = title;
         }
-        for Entry { member, turn } in entries {
+        for Entry { member, turn, by } in entries {
             let (key, old) = (member.card.key, self.turn_of(&member.card.key));
             let has_room = old > 0 || self.entries.len() < MOST_ENTRIES && is_usable(&key);
             if turn <= old || !is_in_reach(turn, old) || !has_room {
                 continue;
             }
-            let new = Entry::new(&member, turn);
+            let new = Entry::new(&member, turn, by);
             let entry = self.entries.entry(key).or_insert_with(|| new.clone());
             *entry = if is_in(turn) { new } else { Entry { turn, ..entry.clone() } };
             match (is_in(old), is_in(turn)) {

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::{Instant, ResidentKey};
+use list::{Author, Entry, List, start_of};
 use replica::Replica;
 use word::{Said, Word};
 
@@ -33,16 +34,26 @@ const MOST_GROUPS: usize = 1024;
 const MOST_GROUPS_FOR_STRANGERS: usize = 256;
 
 #[derive(Default)]
-pub struct Groups(BTreeMap<GroupId, Replica>);
+pub struct Groups {
+    replicas: BTreeMap<GroupId, Replica>,
+    /// What blocked people have said since the last commit.
+    overheard: Vec<(ResidentKey, Said)>,
+}
 
 impl Groups {
     pub fn load<S: Storage>(records: &Records<S>, keys: &[RecordKey]) -> Result<Self, Error> {
         let read = |row| Ok((GroupId::numbered(row), records.get(Table::Group, row)?));
-        Table::Group.rows(keys).map(read).collect::<Result<_, _>>().map(Self)
+        let replicas = Table::Group.rows(keys).map(read).collect::<Result<_, Error>>()?;
+        Ok(Self { replicas, overheard: Vec::new() })
+    }
+
+    /// A block discards this message, but who is in a group is the same for all its members.
+    pub fn overhear(&mut self, from: ResidentKey, body: &Body) {
+        self.overheard.extend(Said::of(body).map(|said| (from, said)));
     }
 
     fn those(&self, holds: impl Fn(&Replica) -> bool) -> Vec<GroupId> {
-        self.0.iter().filter(|(_, replica)| holds(replica)).map(|(&id, _)| id).collect()
+        self.replicas.iter().filter(|(_, replica)| holds(replica)).map(|(&id, _)| id).collect()
     }
 }
 
@@ -58,7 +69,7 @@ impl MessageId {
 impl<S: Storage> Client<S> {
     /// `None` unless the resident is or was a member.
     pub fn group(&self, id: GroupId) -> Option<Group> {
-        let replica = self.groups.0.get(&id).filter(|replica| !replica.list.entries.is_empty())?;
+        let replica = self.groups.replicas.get(&id).filter(|replica| !replica.list.entries.is_empty())?;
         Some(self.localized(replica.view(id, &self.card().key)))
     }
 
@@ -76,7 +87,8 @@ impl<S: Storage> Client<S> {
 
     /// Whether no node has yet saved some word about this group's list.
     pub fn has_unsaved_upkeep(&self, id: GroupId) -> bool {
-        let words = BTreeSet::from_iter(self.groups.0.get(&id).into_iter().flat_map(Replica::latest_words));
+        let words =
+            BTreeSet::from_iter(self.groups.replicas.get(&id).into_iter().flat_map(Replica::latest_words));
         self.outbox.unexpired(Instant::ZERO).iter().any(|(_, it)| !it.is_accepted && words.contains(&it.id))
     }
 
@@ -86,7 +98,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn groups_deadline(&self) -> Option<Instant> {
-        self.groups.0.values().filter_map(|replica| replica.due).min().filter(|_| self.may_keep_up())
+        self.groups.replicas.values().filter_map(|replica| replica.due).min().filter(|_| self.may_keep_up())
     }
 
     /// Acts on the events that are about to be committed, and says what is due.
@@ -104,9 +116,8 @@ impl<S: Storage> Client<S> {
         let mut news = Vec::new();
         for index in 0..self.events.staged.len() {
             match self.events.staged[index] {
-                Event::Shown { from, pos, ref body, .. } if let Some(said) = Said::of(body) => {
-                    news.extend(self.hear_of_group(now, from, pos, said)?.map(|event| (index + 1, event)))
-                }
+                Event::Shown { from, pos, ref body, .. } if let Some(said) = Said::of(body) => news
+                    .extend(self.hear_of_group(now, from, Some(pos), said)?.map(|event| (index + 1, event))),
                 Event::Restored { contact } | Event::Forked { from: contact, .. } => {
                     self.note_in_groups(|replica| replica.note_restore_of(now, contact))
                 }
@@ -120,6 +131,13 @@ impl<S: Storage> Client<S> {
         }
         // A change stands before the posts that came after it.
         news.into_iter().rev().for_each(|(index, event)| self.events.staged.insert(index, event));
+        for (from, said) in std::mem::take(&mut self.groups.overheard) {
+            // They can't bring her into a group.
+            if self.groups.replicas.get(&said.group).is_some_and(|replica| replica.list.has(&me)) {
+                let event = self.hear_of_group(now, from, None, said)?;
+                self.events.staged.extend(event);
+            }
+        }
         let is_due = |replica: &Replica| replica.due.is_some_and(|at| at <= now) && self.may_keep_up();
         for id in self.groups.those(is_due) {
             self.with_group(id, |client, replica| {
@@ -132,7 +150,7 @@ impl<S: Storage> Client<S> {
 
     /// Stores each group for which `note` returns true.
     fn note_in_groups(&mut self, mut note: impl FnMut(&mut Replica) -> bool) {
-        for (id, replica) in &mut self.groups.0 {
+        for (id, replica) in &mut self.groups.replicas {
             if note(replica) {
                 self.records.put(Table::Group, id.number(), replica);
             }
@@ -143,13 +161,16 @@ impl<S: Storage> Client<S> {
         &mut self,
         now: Instant,
         from: ResidentKey,
-        pos: u64,
+        pos: Option<u64>,
         mut said: Said,
     ) -> Result<Option<Event>, Error> {
         let (me, id) = (self.card().key, said.group);
         let is_stranger = self.trust_of(&from)? == Trust::Stranger;
         let most = if is_stranger { MOST_GROUPS_FOR_STRANGERS } else { MOST_GROUPS };
-        if from.is_stand_in() || from == me || !self.groups.0.contains_key(&id) && !self.make_room(most) {
+        if from.is_stand_in()
+            || from == me
+            || !self.groups.replicas.contains_key(&id) && !self.make_room(most)
+        {
             return Ok(None);
         }
         if let Some(handle) = self.book.handle_of(&from)
@@ -159,7 +180,13 @@ impl<S: Storage> Client<S> {
         }
         self.with_group(id, |client, replica| {
             let before = replica.view(id, &me);
-            let heard = replica.hear(now, [me, from], pos, said);
+            let (title, hides_title) =
+                (replica.list.title.clone(), client.hide_blocked_names(&replica.list, from, &mut said)?);
+            let mut heard = replica.hear(now, [me, from], pos, said);
+            if replica.list.title != title && !hides_title {
+                replica.name.clone_from(&replica.list.title.text);
+            }
+            heard.changes.retain(|it| !matches!(it, GroupChange::Named(_)) || replica.name != before.name);
             let after = replica.view(id, &me);
             if !client.is_displaced() {
                 heard.replies.into_iter().try_for_each(|word| client.say(now, (id, replica), from, word))?;
@@ -169,16 +196,29 @@ impl<S: Storage> Client<S> {
         })
     }
 
+    /// Clears each member's name that someone blocked has written or sent. True if the group's name is such a one,
+    /// which the list must keep for its digest.
+    fn hide_blocked_names(&self, list: &List, from: ResidentKey, said: &mut Said) -> Result<bool, Error> {
+        let Some(piece) = said.piece_mut() else { return Ok(false) };
+        let mut blocked = BTreeSet::new();
+        for key in list.entries.keys().copied().chain(piece.entries.iter().map(Entry::key)).chain([from]) {
+            blocked.extend((self.trust_of(&key)? == Trust::Blocked).then(|| start_of(&key)));
+        }
+        let is_hidden = |by: Author| blocked.contains(&by) || blocked.contains(&start_of(&from));
+        piece.entries.iter_mut().filter(|it| is_hidden(it.by)).for_each(|it| it.member.name.clear());
+        Ok(piece.title.as_ref().is_some_and(|it| is_hidden(it.by)))
+    }
+
     /// Whether there are fewer groups than this, if need be without one that the resident is not in.
     fn make_room(&mut self, most: usize) -> bool {
         let me = self.card().key;
-        if self.groups.0.len() >= most
-            && let Some((&id, _)) = self.groups.0.iter().find(|(_, replica)| !replica.list.has(&me))
+        if self.groups.replicas.len() >= most
+            && let Some((&id, _)) = self.groups.replicas.iter().find(|(_, replica)| !replica.list.has(&me))
         {
-            self.groups.0.remove(&id);
+            self.groups.replicas.remove(&id);
             self.records.remove(Table::Group, id.number());
         }
-        self.groups.0.len() < most
+        self.groups.replicas.len() < most
     }
 
     /// Changes one group, which is begun if need be.
@@ -187,10 +227,10 @@ impl<S: Storage> Client<S> {
         id: GroupId,
         change: impl FnOnce(&mut Self, &mut Replica) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let mut replica = self.groups.0.remove(&id).unwrap_or_else(|| Replica::new(self.restore));
+        let mut replica = self.groups.replicas.remove(&id).unwrap_or_else(|| Replica::new(self.restore));
         let result = change(self, &mut replica);
         self.records.put(Table::Group, id.number(), &replica);
-        self.groups.0.insert(id, replica);
+        self.groups.replicas.insert(id, replica);
         result
     }
 

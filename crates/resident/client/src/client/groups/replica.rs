@@ -28,6 +28,8 @@ const MOST_DISPUTES: u32 = 16;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Replica {
     pub list: List,
+    /// The latest of the list's names that nobody who was blocked at the time has written.
+    pub name: String,
     peers: BTreeMap<ResidentKey, Peer>,
     pub due: Option<Instant>,
     /// How many times in a row a member has been left for later, as another was asked the same.
@@ -97,7 +99,7 @@ impl Replica {
         Group {
             id,
             me: *me,
-            name: self.list.title.text.clone(),
+            name: self.name.clone(),
             is_joined,
             is_from_backup,
             members,
@@ -106,8 +108,14 @@ impl Replica {
         }
     }
 
-    /// `pos` is the word's place among its sender's messages.
-    pub fn hear(&mut self, now: Instant, [me, from]: [ResidentKey; 2], pos: u64, said: Said) -> Heard {
+    /// `pos` is the word's place among its sender's messages. One that a block has discarded has none.
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        [me, from]: [ResidentKey; 2],
+        pos: Option<u64>,
+        said: Said,
+    ) -> Heard {
         let Said { digest, word, .. } = said;
         let (was_in, before) = (self.list.has(&me), self.list.digest());
         let is_first_hand = matches!(word, Word::Change(_) | Word::Invitation { .. });
@@ -124,7 +132,9 @@ impl Replica {
 
         let (ours, list) = (self.list.digest(), &self.list);
         let peer = self.peers.entry(from).or_default();
-        if peer.heard.is_none_or(|(latest, _)| latest < pos) {
+        let latest = peer.heard.map(|(latest, _)| latest);
+        if pos.is_none() || latest < pos {
+            let pos = pos.or(latest).unwrap_or(0);
             (peer.heard, peer.is_unaware) = (Some((pos, digest)), matches!(word, Word::Unlisted(_)));
         }
         peer.failures = 0;

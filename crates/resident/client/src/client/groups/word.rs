@@ -51,9 +51,16 @@ impl Said {
         })
     }
 
+    pub fn piece_mut(&mut self) -> Option<&mut Piece> {
+        match &mut self.word {
+            Word::Change(piece) | Word::Invitation { piece, .. } | Word::Answer(piece) => Some(piece),
+            _ => None,
+        }
+    }
+
     /// An entry that was made before its county had a treaty names no county, and so means its sender's.
     pub fn name_homes_in(&mut self, county: CountyCode) {
-        if let Word::Change(piece) | Word::Invitation { piece, .. } | Word::Answer(piece) = &mut self.word {
+        if let Some(piece) = self.piece_mut() {
             for card in piece.entries.iter_mut().map(|entry| &mut entry.member.card) {
                 card.home = card.home.in_county(county);
             }
