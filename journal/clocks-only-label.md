@@ -34,6 +34,12 @@ Trial 57010783, in which a gap stays pending too long, was taken for a matter of
 A device's clock stayed borne out after a leap if the gateways' clocks had leapt as far. In trial 93400127 a device was set a year ahead between a gateway that was 54 years slow and one that was right, and a text was reported expired after two minutes.
 After a leap that no uptime proves, the gateway must now read what the device does. The price is that a true clock at a gateway that stays slow calls a text only overdue after both were off, and dates nothing until a gateway agrees with it.
 
+## Two slow clocks that disagree
+
+Fault seed 98100047 reported a text expired 12 s into its minute. Its sender's device was 180 s slow and its gateway 400 s, and both were then put right, which looked like 180 s of sleep. The app had already found its own clock behind, so it knew that neither could be relied on. It now stores that with the lifetime, and such a text is only labelled overdue.
+
+Two other rules were weighed and not built. To presume only where the clocks agreed at the send needs no stored bit, but withholds the report from every right device at a gateway that has lost its time. To guess no time at all after such a pair also holds back the steady time of a fast device that was really closed for days.
+
 ## What it costs
 
 A text from a block that 0.4.0 threw away is now on the device, folded. A sender whose clock is slow has a first text after an unblock folded, where 0.4.0 showed it after a round trip. An app that counts little time may repeat an unconfirmed text for weeks.

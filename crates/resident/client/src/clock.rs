@@ -39,6 +39,8 @@ pub struct Readings {
     pub gateway: Instant,
     /// It differs between two readings if the app may have failed to count some of the time between them.
     pub breaks: u32,
+    /// The device's clock is in doubt, and the gateway's is behind even that. Both may leap without any time passing.
+    pub may_both_be_slow: bool,
     /// It may have failed to count some since it last had a gateway.
     #[serde(skip)]
     pub is_adrift: bool,
@@ -59,6 +61,7 @@ impl Readings {
             device: now,
             gateway: now,
             breaks: 0,
+            may_both_be_slow: false,
             is_adrift: false,
             is_borne_out: true,
             passed: Instant::ZERO,
@@ -171,12 +174,15 @@ impl Clock {
     }
 
     pub fn readings(&self, now: Instant) -> Readings {
+        let device = self.wall(now);
+        let gateway = self.gateways_wall(now).unwrap_or(device);
         Readings {
             steady: now,
             counted: Instant::ZERO + (now - Instant::ZERO).saturating_sub(self.guessed),
-            device: self.wall(now),
-            gateway: self.gateways_wall(now).unwrap_or(self.wall(now)),
+            device,
+            gateway,
             breaks: self.breaks,
+            may_both_be_slow: self.faith == Faith::Doubted && device - gateway > TOLERANCE,
             // While the link stands, a leap may yet prove to be a step.
             is_adrift: self.was_away && self.open_leap.is_none(),
             is_borne_out: self.faith == Faith::Confirmed,

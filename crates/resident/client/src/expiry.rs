@@ -144,7 +144,9 @@ impl Expiry {
         match walls.map(|is_past| is_past && self.is_uncounted(now)) {
             _ if now.counted >= self.end => Lateness::Ended,
             _ if now.counted >= due.counted => overdue(by),
-            [true, true] if now.steady >= due.steady => overdue(OverdueBy::DeviceAndGateway),
+            [true, true] if now.steady >= due.steady && !due.may_both_be_slow => {
+                overdue(OverdueBy::DeviceAndGateway)
+            }
             _ if now.counted >= self.soonest => Lateness::Overdue(OverdueBy::Date),
             [true, _] => Lateness::Overdue(OverdueBy::Device),
             [_, true] => Lateness::Overdue(OverdueBy::Gateway),

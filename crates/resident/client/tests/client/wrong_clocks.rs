@@ -191,6 +191,25 @@ fn a_phone_that_opens_out_of_reach_says_at_once_what_is_overdue_until_a_gateway_
 }
 
 #[test]
+fn nothing_expires_when_a_clock_that_was_found_slow_and_a_slower_gateway_are_put_right() {
+    let mut world = World::on_devices(0);
+    let set = |world: &mut World, device_days: i64, gateway_days: i64| {
+        (world.gateway_wrong_s, world.gateway_started) = (gateway_days * DAY, world.now);
+        for who in [A, B] {
+            world.wrong_s[who] = device_days * DAY;
+            world.restart(who);
+        }
+        world.wait(secs(5));
+    };
+    switch_off(&mut world, 30);
+    set(&mut world, -4, 0);
+    set(&mut world, -4, -5);
+    overtake(&mut world);
+    set(&mut world, 0, 0);
+    assert_both(&world, Lateness::Overdue(OverdueBy::Device));
+}
+
+#[test]
 fn a_label_follows_the_clocks_and_a_text_is_sent_until_its_lifetime_has_been_counted() {
     let mut world = World::on_devices(0);
     overtake(&mut world);
