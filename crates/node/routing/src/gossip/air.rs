@@ -25,6 +25,8 @@ const HOLD_DOWN: Duration = Duration::from_secs(30);
 /// long for each fault that there is or is likely to be, and at most the second time.
 const REFRESH_EACH: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(1800);
+/// The same for a lifeline. A bridge that has restarted doesn't know that its channel needs to hear of a fault's end.
+const LIFELINE_REFRESH: Duration = Duration::from_secs(300);
 /// What a port may spend on loads, of its duty and of its segment's time.
 const SHARE: f64 = 0.015;
 /// The factor by which a price must have moved to be news: a port's own, and that of distant twins.
@@ -89,7 +91,7 @@ impl Air {
             _ if is_near => (3, Duration::ZERO),
             false => (2, ECHO.mul_f64(jitter)),
             true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(jitter)),
-            true => (0, REFRESH),
+            true => (0, longest_refresh(topology, hop, is_paced)),
         };
         self.facts
             .insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known, is_paced });
@@ -110,7 +112,8 @@ impl Air {
         let faults =
             self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
         let down = links.get(hop).filter(|_| is_notable(now, topology, hop, telling.is_near));
-        let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(REFRESH));
+        let longest = longest_refresh(topology, hop, telling.is_paced);
+        let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(longest));
         if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
             let (at, is_prompt) = (now + gap.mul_f64(1.0 + jitter), telling.is_prompt && left > 0);
             self.facts.insert(hop, Telling { at, left, is_prompt, is_known: true, ..telling });
@@ -278,6 +281,10 @@ impl Air {
         self.fiber.count(now, topology, &message, true, jitter);
         Some(message.encode())
     }
+}
+
+fn longest_refresh(topology: &Topology, hop: Hop, is_paced: bool) -> Duration {
+    if is_paced && topology.is_lifeline(hop) { LIFELINE_REFRESH } else { REFRESH }
 }
 
 /// Whether a metered segment must hear what is held of a hop, and again now and then.
