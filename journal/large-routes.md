@@ -39,6 +39,29 @@ All news together, with loads and health, averaged 2.0% of a channel in the run 
 Slow facts would break the word that a gateway's fiber has survived, which relied on all cuts being known. Mail would go to and fro between that gateway and its radio neighbours. So the gateway says which islands it reaches, as run lengths.
 In `front` at 1,000 nodes, to second 1,500 and with a twentieth of the texts, both changes took news from 692 to 258 kB. The p99 of emergencies between districts went from 3.4 to 3.2 s. At 5,000 nodes it was too slow to play.
 
+## Valleys that only fiber reaches
+
+The pace broke mail for such places. A model that tested it added three valleys to a `grid` of 250 nodes, which made 41 fiber links. Ten stories cut most of those, mended a few, and ran for four hours. We found five causes.
+
+1. A sightline left out islands with nothing but fiber, so every gateway with any fiber seemed to reach them. Its neighbours sent it their mail, and it sent that back, without end. It now lists every node that has fiber.
+2. News of a mended link waited its turn among all the cuts, though for a valley it is the only way. Such lifelines now have their own share.
+3. All members of a channel repeat old faults, and only its bridges have news, yet all had equal turns. Repeats now wait until the share is unused.
+4. A bundle that ran out of hops made all facts due at one time, so the same first few were said again.
+5. A bridge that has restarted doesn't pass on a link's return, and those beyond it asked only every 30 to 60 minutes. For lifelines they now do every 5 to 10.
+
+| story | 0.4.0: shown, and the slowest in s | paced | with the first four mended |
+| --- | --- | --- | --- |
+| A whole cut | 400 of 400, 124 | 365 | 400, 123 |
+| Scattered cuts | 400, 103 | 388 | 400, 126 |
+| 150 cuts and returns | 400, 22 | 387 | 400, 183 |
+| Two thirds of the nodes restart | 319 of the 319 with a way, 647 | 318 | 319, 571 |
+
+Those four were found by reading, and not measured apart. In five of the stories some valley never gets a way again, which at first looked like a stall in every build. Where relays lose their disks, the slowest mail takes one to three hours, against an hour and a half in 0.4.0.
+
+The fifth came from the random test in `much_fiber.rs`. It passed 200 seeds without restarts, and with them seed 92 was the first to fail. Six plays of that story settled 1,135 to 3,859 s after the fiber's return, and with the shorter wait in 310 to 530 s. That costs 10 to 40% more news in the ten stories, and nothing in a region that radios join throughout.
+
+We ruled out a larger first burst, which only moves the size at which it fails. We also ruled out ranking links by the plan's distance from a valley, as the one way that is left can be long.
+
 ## Satellites and texts
 
 A price shows the work that has come to a channel. Far more is on its way to a terminal's, and a text's budget of hops has by then committed it.
