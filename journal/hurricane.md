@@ -13,9 +13,37 @@ These are `harbor scenario storm --nodes 5000 --seed 7401`, with 3.06 million me
 | And `--counties 12` | 16 | 371 | 5,359 | 16.5 | 1.2, 7.6, 27 | 1.25 times the row above |
 
 All three miss. With only the emergencies, the first took 13.1 s and the counties 1.09 times, so thinned runs misled us. The study of 0.4.0 gave 11.3 s, also thinned.
-In the first run, only four messages settled between seconds 356 and 389, though the fiber was back and 175,750 were left. That was not traced.
+In the first run, only four messages settled between seconds 356 and 389, though the fiber was back and 175,750 were left. The next section says why.
 
 The simulator kept 10.6 cores busy, and misses its 6 minutes. At 1,000 nodes to second 60, with the making of the apps, it took 35, 39 and 36 s, against 87, 92 and 85 s for 65edf1cf in turn with it.
+
+## After the fiber's return
+
+That lull looked like a stall, and is none. The simulator's count is of messages without a receipt, and receipts yield to texts. We played `storm` with `--satellites 0.1` and seed 7401 again, once at each size.
+
+| nodes | accepted | shown between seconds 356 and 389 | not yet shown |
+| --- | --- | --- | --- |
+| 2,500 | 1,522,857 | 5,703, while two or three settled | 79 at the end, second 900 |
+| 5,000 | 3,049,181 | 11,370 | 16,924 at second 646 |
+
+At 2,500 nodes, every message that was unshown 30 s after the fiber's return was from or for a radio node. That is about 790 for each channel, whose air bounds them. Of the last 79, 50 were files, and 29 were texts of one radio node.
+Every promise held. The run took 915 s on 12 threads, 4,550 s of CPU and 8.8 GiB.
+
+## What bounds the waits
+
+These are single runs, and the thinned ones keep a twentieth of the texts and have seed 8601. The figures are for emergencies between districts. Nothing was changed to lower them.
+
+| story | nodes | p50 and p99, s | target for the p99 | all news, of a channel's time |
+| --- | --- | --- | --- | --- |
+| `storm`, thinned, to second 200 | 5,000 | 1.4, 15.3 | 9 | 2.2% |
+| `storm` with satellites, whole | 2,500 | 1.2, 4.8 | 4 | 4.5% |
+| `front`, thinned, to second 1,500, later ones | 2,500 | 0.7, 5.4 | 8 at 5,000 nodes | 2.1% |
+
+**With no satellites, distance bounds the p99.** The median is 1.2 s under 15 km, 7.2 s at about 100 km and 15 s at 200 km, measured along the grid. The 3% that go over 135 km have medians of 10 s and more. The p99 is 14 to 17 s in every part of the burst, so late news of the cut is not the cause. To reach 9 s, each hop would have to be about two fifths quicker.
+
+**With satellites, the tail of a busy channel does.** Even those that go under 15 km have a p99 of 4.1 s, with a median of 1.0 s. So no choice of long routes would reach 4 s.
+
+**News misses its 2%.** The share is its part of all bytes, times the mean channel's busy time, over the whole run. It counts loads, health and manifests as well as faults, and the summary doesn't tell them apart. Distant fiber alone may take 0.5%, and loads 1.5%.
 
 ## A radio node's memory
 
@@ -78,4 +106,4 @@ Two earlier tries never reached time zero, as the same 317 apps did not attach. 
 | The largest node | 182 MB |
 
 The nodes' machines were too small for the burst, with loads of 50 to 90. But they were half idle at the end, with the fiber back for almost ten minutes, so that doesn't explain the backlog.
-The simulator had only 140,000 unshown by second 396, without satellites. The cause was not traced, and the run's record was not kept.
+The simulator had only 140,000 unshown by second 396, without satellites. With satellites it had 0.6% unshown by second 646, so it does not reproduce this. The cause was not traced, and the run's record was not kept.
