@@ -27,7 +27,7 @@ In the flood, our slowest text takes 2,690 to 3,130 s over six seeds, with two o
 
 **A call lost its caller's name.** With seven desks, the three nearest unstaffed and her phone dead, the fourth showed "Unknown". 0.4.0 showed the name.
 Since c493ca2f such a region's calls carry the name unless they set out by radio. Those that do still lack it, which is a known issue. Naming them too would cost about 10 bytes each.
-Two tests in `naming.rs` now make their calls by radio, so that they still test a missing name. The author of that fix changed them, and nobody else has checked that.
+Two tests in `naming.rs` now make their calls by radio, so that they still test a missing name. The author of that fix changed them, and [a second reader](#seven-later-commits) has checked that.
 
 **An origin that is off for 45 s misses the news of a wiped home.** Of three texts, one came as a probe, and the others had not come after ten minutes. In the simulator they come after two hours.
 A start dates every kept copy from itself, so an earlier loss doesn't count against it. Other texts then wait for the probe's answer, which only the sender's app can report. It is a known issue.
@@ -44,3 +44,17 @@ Exempting copies from before a start from that wait should cure it, at the price
 | An upgrade from 0.4.0 after 60 s of a 30 kB file's air: both nodes killed, or either one first | The same bytes, after 100 to 107 s of air in all, so none began again |
 | The watch through a frozen node, its return, and the revocation of the gateway that it was given | Right on the page and with `--once` |
 | Publishing, reloading and killing nodes, and four scripts of `checks/bugs` on retuning and restarts | Each node ended with the newest plan |
+
+## Seven later commits
+
+Another model, which wrote none of these, read each diff beside the code that it tests.
+
+| commit | change | ruling |
+| --- | --- | --- |
+| 1f8ab789, 46aa2a32 | Two tests of wiped homes that are expected to fail | Only added. Each names the panic that it expects, so a lost text or a slow control still fails it. The first stops at its first late case, so its wipes at hours 5 and 7 are not played until it is fixed |
+| d34e6b69 | Seeds with borders, and a storm over three counties | Only added |
+| efdefef8 | Satellites and a front in the generator | Only added. `coast` draws the same numbers in the same order, and counties are dealt as before where there is no hub |
+| 4aa020c0 | Ben writes before the full phone agrees | As strict. Only the setup's order changed, and the fault, the waits and the verdict did not |
+| c493ca2f | Two tests of names make their calls by radio | As strict. Only such a call now lacks its name, and the first still pins that at 34 B. Unchanged, the second would have passed without testing anything |
+| 23e699d3 | The liar's roll has a tag under its own county's key | Stricter, with the same assertions |
+| 23e699d3 | The test of a wiped keeper lost "proof" from its name | **Eased, though no line of its body changed.** A pass now does the work, so nothing tested that a wiped keeper gets a signature again. It now also plays a county that has revoked a node |

@@ -48,12 +48,20 @@ fn an_evacuee_and_a_stranger_from_a_third_county_exchange_emergencies_by_radio()
 
 #[test]
 fn a_keeper_that_is_wiped_unseen_hears_of_an_evacuee_again() {
-    let mut story = state();
-    story.go(10, BOB, 3);
-    story.at(300, Action::Kill(COAST.into()));
-    story.at(301, Action::Start { nodes: COAST.into(), disk: StartDisk::Empty });
-    story.send(400, [CAI, BOB], 60);
-    story.settles_by(HOUR_S);
+    // A county that has revoked a node gives no passes, so it needs her signature.
+    let links = [(0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI), (0, 6, WIFI)];
+    let mut by_proof = Story::new([5, 0], &links, &[&[1, 2], &[3, 4]]);
+    by_proof.counties = [state().counties, vec!["coast".into()]].concat();
+    by_proof.region.nodes[6].revoked = true;
+    // Cai lives at the revoked node there, so another writes from the moors.
+    by_proof.crowd = vec![5];
+    for (mut story, writer) in [(state(), CAI), (by_proof, ResidentId(3))] {
+        story.go(10, BOB, 3);
+        story.at(300, Action::Kill(COAST.into()));
+        story.at(301, Action::Start { nodes: COAST.into(), disk: StartDisk::Empty });
+        story.send(400, [writer, BOB], 60);
+        story.settles_by(HOUR_S);
+    }
 }
 
 #[test]
