@@ -145,24 +145,24 @@ function __wbg_get_imports() {
             const ret = arg0.buffer;
             return ret;
         },
-        __wbg_close_eb701c9a7118e575: function(arg0, arg1) {
+        __wbg_close_a351ac944e75955b: function(arg0, arg1) {
             arg0.close(arg1 >>> 0);
         },
         __wbg_construct_1cd8c248a65f2f3c: function() { return handleError(function (arg0, arg1) {
             const ret = Reflect.construct(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_dial_b5663828af354cc0: function(arg0, arg1, arg2, arg3) {
+        __wbg_dial_f0388312eb0eaa4f: function(arg0, arg1, arg2, arg3) {
             arg0.dial(arg1 >>> 0, getStringFromWasm0(arg2, arg3));
         },
-        __wbg_error_3dd4079963f1c7de: function(arg0, arg1) {
+        __wbg_error_a363b09e0f83bb8b: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
         },
-        __wbg_file_72b5f15fe8925bbc: function(arg0, arg1, arg2) {
+        __wbg_file_899a1dfb9bc0afe0: function(arg0, arg1, arg2) {
             const ret = arg0.file(getStringFromWasm0(arg1, arg2));
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_flush_b1cb0a8ecc45bee0: function() { return handleError(function (arg0) {
+        __wbg_flush_c4024eb49c233696: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
         __wbg_getRandomValues_2dd18d196cda08aa: function() { return handleError(function (arg0, arg1) {
@@ -179,7 +179,7 @@ function __wbg_get_imports() {
             const ret = Reflect.get(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_left_b08c0284aaba5de2: function(arg0) {
+        __wbg_left_1d834b37ff05b493: function(arg0) {
             const ret = arg0.left();
             return ret;
         },
@@ -214,18 +214,18 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_read_84e8ee204b259d8d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_read_7e1cfe8c97d532c7: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.read(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbg_say_74e4ae6b228fe567: function(arg0, arg1, arg2) {
+        __wbg_say_96f623328385b851: function(arg0, arg1, arg2) {
             arg0.say(getStringFromWasm0(arg1, arg2));
         },
-        __wbg_size_094a6768b6c5d00b: function() { return handleError(function (arg0) {
+        __wbg_size_51a530d2e79ab2de: function() { return handleError(function (arg0) {
             const ret = arg0.size();
             return ret;
         }, arguments); },
-        __wbg_spend_47794b6da82c0b27: function(arg0) {
+        __wbg_spend_a2f5382e01666132: function(arg0) {
             const ret = arg0.spend();
             return ret;
         },
@@ -245,31 +245,31 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_steadyMs_9965d9cfe7fd1d94: function(arg0) {
+        __wbg_steadyMs_027003bda40851bb: function(arg0) {
             const ret = arg0.steadyMs();
             return ret;
         },
-        __wbg_topUp_9093c1df5fd3751b: function(arg0) {
+        __wbg_topUp_7e8550617aae2598: function(arg0) {
             const ret = arg0.topUp();
             return ret;
         },
-        __wbg_truncate_f7b0a6d6d73ac470: function() { return handleError(function (arg0, arg1) {
+        __wbg_truncate_bcdbb9ba95b5b296: function() { return handleError(function (arg0, arg1) {
             arg0.truncate(arg1);
         }, arguments); },
         __wbg_wait_2549ff50fd788a9d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wallMs_e2f1130a2ca5211d: function(arg0) {
+        __wbg_wallMs_14bcb17f264dd053: function(arg0) {
             const ret = arg0.wallMs();
             return ret;
         },
-        __wbg_write_336e94d3e9143252: function(arg0, arg1, arg2, arg3) {
+        __wbg_write_4a9cf77d3240b6e3: function(arg0, arg1, arg2, arg3) {
             var v0 = getArrayU8FromWasm0(arg2, arg3).slice();
             wasm.__wbindgen_free(arg2, arg3 * 1, 1);
             arg0.write(arg1 >>> 0, v0);
         },
-        __wbg_write_dab320c1d1e27e14: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_write_f513fe18e13b0920: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0) {
