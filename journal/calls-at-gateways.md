@@ -34,7 +34,31 @@ In the first build the dead gateway's mirror took over 103 calls that their disp
 
 I also dropped a first copy that waited at a dark desk once another desk had shown it. That caught only 4 to 27 copies in a run, and a dispatcher who came back no longer saw who had taken the call that had waited for her. It was taken out again.
 
-[The figures in the manual](../docs/performance.md#calls) are from whole scenarios with the fresh seeds 7101 to 7106, played once each. That build's lab did not yet restart its apps before a story.
+## On fresh seeds
+
+These are whole scenarios from the reference generator, played once each at b1447616 and judged by the reference judge. Every promise held. Each cell has the figure where calls are taken, and then where none is. The times are p99s in seconds.
+
+| seed | a call of the burst is shown | a later one | the caller knows | desks |
+| --- | --- | --- | --- | --- |
+| 8601 | 2.3, 2.2 | 27, 26 | 51, 51 | 1.12, 1.15 |
+| 8602 | 2.2, 2.4 | 7, 5 | 28, 22 | 1.14, 1.18 |
+| 8603 | 2.6, 2.5 | 9, 10 | 32, 29 | 1.17, 1.21 |
+| 8604 | 2.5, 2.4 | 26, 32 | 33, 30 | 1.09, 1.13 |
+| 8605 | 2.8, 2.8 | 11, 5 | 40, 24 | 1.15, 1.19 |
+| 8606 | 3.1, 3.2 | 29, 29 | 41, 30 | 1.13, 1.16 |
+| **Mean** | 2.6, 2.6 | 18, 18 | 38, 31 | 1.13, 1.17 |
+| Target | 3 | 30 | 45 | 1.25 |
+| Mean of 7101 to 7106, when this design was new | 2.6, 2.7 | 20, 13 | 35, 28 | 1.14, 1.18 |
+
+A short check had suggested that callers now know 8 to 17 s later. These means are 3 s later, which is well within the seeds' spread, but the two builds were not played on the same seeds. Nothing was changed.
+On 8601 the slowest answers are those of one desk during the burst, and were not traced further. One call of 8603 waited 1,016 s, as the story puts its caller at the dead gateway.
+
+## A hotline that the plan doesn't list
+
+The reference `hotline` lists no dispatcher, so its desk is an ordinary resident. On seeds 8601 to 8603 at b1447616 every emergency was shown, the slowest after 12 s, and the later ones' p99 was 6.2 to 6.8 s.
+But senders saw "delivered" after a median of 28 to 38 minutes, and up to two hours. By reading, a node's pool for urgent receipts gives 20 bytes a second, the hotline needs over 60, and the rest end up travelling as bulk.
+
+The pool is there because calls by IP can earn receipts by the thousand. Such floods are deferred at their origin, so an emergency that comes undeferred could pay its own bytes back into the pool. That was not built. It would add urgent receipts to a channel that is 70% full, so its cost to emergencies must be measured first.
 
 ## Scarce radios
 
