@@ -24,10 +24,10 @@ That lull looked like a stall, and is none. The simulator's count is of messages
 | nodes | accepted | shown between seconds 356 and 389 | not yet shown |
 | --- | --- | --- | --- |
 | 2,500 | 1,522,857 | 5,703, while two or three settled | 79 at the end, second 900 |
-| 5,000 | 3,049,181 | 11,370 | 16,924 at second 646 |
+| 5,000 | 3,049,181 | 11,370 | 16,924 at second 646, and 143 at the end |
 
 At 2,500 nodes, every message that was unshown 30 s after the fiber's return was from or for a radio node. That is about 790 for each channel, whose air bounds them. Of the last 79, 50 were files, and 29 were texts of one radio node.
-Every promise held. The run took 915 s on 12 threads, 4,550 s of CPU and 8.8 GiB.
+Of the last 143 at 5,000 nodes, two were texts. Every promise held in both runs. The smaller took 915 s on 12 threads, 4,550 s of CPU and 8.8 GiB, and the larger 2,282 s on 16 threads, 12,066 s of CPU and 20.5 GiB.
 
 ## What bounds the waits
 
@@ -37,6 +37,7 @@ These are single runs, and the thinned ones keep a twentieth of the texts and ha
 | --- | --- | --- | --- | --- |
 | `storm`, thinned, to second 200 | 5,000 | 1.4, 15.3 | 9 | 2.2% |
 | `storm` with satellites, whole | 2,500 | 1.2, 4.8 | 4 | 4.5% |
+| The same | 5,000 | 1.1, 5.1 | 4 | |
 | `front`, thinned, to second 1,500, later ones | 2,500 | 0.7, 5.4 | 8 at 5,000 nodes | 2.1% |
 
 **With no satellites, distance bounds the p99.** The median is 1.2 s under 15 km, 7.2 s at about 100 km and 15 s at 200 km, measured along the grid. The 3% that go over 135 km have medians of 10 s and more. The p99 is 14 to 17 s in every part of the burst, so late news of the cut is not the cause. To reach 9 s, each hop would have to be about two fifths quicker.
