@@ -1,5 +1,62 @@
 # Each release against the one before
 
+## 0.5.0 against its targets
+
+0.4.0 is 2b729214. **Most figures here are from builds on the way to 0.5.0, and were not measured again on the last one.** Each linked entry names its build and seeds. Waits are in seconds, on `grid` with `sx1262` unless a row says otherwise.
+
+| target | 0.4.0 | 0.5.0 | goal | verdict |
+| --- | --- | --- | --- | --- |
+| [Saved texts that are lost with their gateways](mirror.md) | 6,200 | 0 | 0 | Holds |
+| The mirror's airtime, measured in `storm-third` | | 0.5% | 1% | Holds |
+| "Saved" on real processes, p99 | 4 ms | 38 to 40 ms | 50 ms | Holds |
+| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.6, 18, 38 | 3, 30, 45 | Holds, also if none is taken |
+| Desks that show each call | | 1.13 | 1.25 | Holds |
+| [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
+| `shelter`: later texts | 37,723 | 6,028 | 4,500 | Missed by 34% |
+| `wiped-homes`: the slowest emergency | 5,766 | 1.7 | 10 | Holds |
+| `busy-gateway`, against its control | | 1.05 | 1.2 | Holds |
+| `nights`, against its control | | 5.0 | 2 | Missed by 2.5 times |
+| `real-storm`: emergencies | 216 | 2.4 | 20 | Holds |
+| `real-storm`: texts, three seeds | 15,097 | 3,564, 4,015, 9,394 | 3,300 | The mean misses by 71% |
+| `lost-homes`: repair's share | 0.52 | 0.08 | 0.10 | Holds |
+| A town on one channel: emergencies' p50 and p99 | 334, 499 | 44, 102 | 30, 70 | Missed by 46% |
+| [`storm`, `hotline` and `pests`](quicker-hop.md): emergencies | | Slower by a seventh, a quarter and a half | No slower | **Worse than 0.4.0** |
+| `storm-long`: texts' p50 | 1,192 | 1,024 | 750 | Missed by 37% |
+| Their p99 | 2,074 | 2,537 | 1,600 | Missed by 59%, and **worse than 0.4.0** |
+| First texts' p99 | 2,038 | 1,230 | 750 | Missed by 64% |
+| The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
+| [5,000 nodes](hurricane.md): emergencies' p99 | 11.3 | 18 | 9 | Missed by twice, and above the study's figure for 0.4.0 |
+| The same with satellites | 5.7 | 4.9 | 4 | Missed by 23% |
+| News, as a share of a channel | About 10% | 2.1 to 4.5% | 2% | Missed |
+| A radio node's memory there | 30 MB | 27 MB | 16 MiB | Missed by 60% |
+| Simulating that storm's first 400 s | About an hour | About 10 minutes | 6 minutes | Missed by 70% |
+| `harbor design` at 5,000 nodes | | Unfinished after 50 minutes | It works | Missed |
+| `storm` on 5,000 real processes | | 15% unshown at second 907 | Every promise, to its end | Missed, and not traced |
+| Three counties keep every promise | | They do | | Holds |
+| Twelve counties' emergencies, against one region's | | 1.57 | 1.25 | Missed by 26% |
+| A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
+| Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
+
+`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs and `pockets`. Texts on `shore` have no figure, and nor have `calls`, `front` and `storm-long` at 5,000 nodes.
+
+The register of who is safe, the post office, staged upgrades, planning for dark days and a deputy's key were not built. No part of them is in the release.
+
+### Fault seeds
+
+The goal was 10,000 fresh seeds on the last build. 5,000 from 99000000 were played at 17ab1ac3, with the default kinds of fault, which leave out borders and dispatchers who take calls. Nine failed. Each is saved in `crates/lab/faults/tests/late`.
+
+| seed | what failed | cause |
+| --- | --- | --- |
+| 99002339 | A message that could have arrived was never shown | Not traced |
+| 99001483 | No disk held a bundle as its custodian | Not traced |
+| 99001952 | A resident never saw an alert | Not traced |
+| 99002783 | Order | Not traced |
+| 99002077 | Order | Not traced |
+| 99003084 | Order | Not traced |
+| 99001463 | A group's lists differ | Not traced |
+| 99001680 | A gap stayed pending after its expiry | Not traced |
+| 99001985 | All settled only after 30 hours | Not traced |
+
 ## 0.3.0 against 0.2.0
 
 0.2.0 is 82f0390, and 0.3.0 is 0d3dfb5. They were built and run alternately, three times each, on a 32-core AMD EPYC virtual machine, with seeds that nothing was tuned on. The simulations had 8 of its cores, and the real processes the rest.

@@ -19,6 +19,7 @@ mod holders;
 mod lifetimes;
 mod mirrors;
 mod much_fiber;
+mod open_trials;
 mod plaintext;
 mod probes;
 mod radios;

@@ -28,7 +28,7 @@ fn a_text_that_needs_many_allowances_is_sent_once() {
     assert!(pass.settled.as_secs() < 6 * 3600, "{pass:?}");
 }
 
-fn play_open(trial: &str) {
+pub fn play_open(trial: &str) {
     let verdict = Script::load(&folder().with_file_name("late").join(trial)).expect("a saved trial").play();
     verdict.unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -1,0 +1,57 @@
+//! Trials that still fail. They are saved in `tests/late`, and each has a line in `docs/known-issues.md`.
+
+use crate::stranded::play_open;
+
+#[test]
+#[should_panic(expected = "could have arrived, and was never shown")]
+fn known_issue_a_text_that_could_arrive_is_shown() {
+    play_open("99002339");
+}
+
+#[test]
+#[should_panic(expected = "no disk held bundle")]
+fn known_issue_some_disk_always_holds_a_saved_bundle() {
+    play_open("99001483");
+}
+
+#[test]
+#[should_panic(expected = "never saw the alert")]
+fn known_issue_an_alert_reaches_every_resident_in_a_trial() {
+    play_open("99001952");
+}
+
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_check_ins_keep_their_order_after_an_untold_restore() {
+    play_open("99002783");
+}
+
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_a_trial_on_rnodes_keeps_its_order() {
+    play_open("99002077");
+}
+
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_a_trial_on_meshcore_keeps_its_order() {
+    play_open("99003084");
+}
+
+#[test]
+#[should_panic(expected = "whose own list differs")]
+fn known_issue_the_lists_of_a_group_agree_after_a_trial() {
+    play_open("99001463");
+}
+
+#[test]
+#[should_panic(expected = "left pending for too long")]
+fn known_issue_a_gap_is_settled_soon_after_its_expiry() {
+    play_open("99001680");
+}
+
+#[test]
+#[should_panic(expected = "only late")]
+fn known_issue_a_text_arrives_within_a_calm_day() {
+    play_open("99001985");
+}
