@@ -25,7 +25,7 @@
 | Their p99 | 2,074 | 2,537 | 1,600 | Missed by 59%, and **worse than 0.4.0** |
 | First texts' p99 | 2,038 | 1,230 | 750 | Missed by 64% |
 | The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
-| [5,000 nodes](hurricane.md): emergencies' p99 | 11.3 | 18 | 9 | Missed by twice, and above the study's figure for 0.4.0 |
+| [5,000 nodes](hurricane.md): emergencies' p99 | 11.3, thinned | 18, and 13 thinned | 9 | Missed by twice |
 | The same with satellites | 5.7 | 4.9 | 4 | Missed by 23% |
 | News, as a share of a channel | About 10% | 2.1 to 4.5% | 2% | Missed |
 | A radio node's memory there | 30 MB | 27 MB | 16 MiB | Missed by 60% |
