@@ -26,7 +26,8 @@
 | First texts' p99 | 2,038 | 1,230 | 750 | Missed by 64% |
 | The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
 | [5,000 nodes](hurricane.md): emergencies' p99 | 11.3, thinned | 18, and 13 thinned | 9 | Missed by twice |
-| The same with satellites | 5.7 | 4.9 | 4 | Missed by 23% |
+| The same with satellites | 5.7 | 5.1 | 4 | Missed by 28% |
+| `calls` with satellites: shown, and the caller knows. One seed at only 1,000 nodes, to second 900 | 5.1, 134 at 5,000 | 6.8, about 245 | 4, 45 | Missed, and not traced. The name in every call may add to it |
 | News, as a share of a channel | About 10% | 2.1 to 4.5% | 2% | Missed |
 | A radio node's memory there | 30 MB | 27 MB | 16 MiB | Missed by 60% |
 | Simulating that storm's first 400 s | About an hour | About 10 minutes | 6 minutes | Missed by 70% |
@@ -44,11 +45,12 @@ The register of who is safe, the post office, staged upgrades, planning for dark
 ### Fault seeds
 
 The goal was 10,000 fresh seeds on the last build. 5,000 from 99000000 were played at 17ab1ac3, with the default kinds of fault, which leave out borders and dispatchers who take calls. Nine failed. Each is saved in `crates/lab/faults/tests/late`.
+Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 placed a message out of order, and the rest passed.
 
 | seed | what failed | cause |
 | --- | --- | --- |
 | 99002339 | A message that could have arrived was never shown | Not traced |
-| 99001483 | No disk held a bundle as its custodian | Not traced |
+| 99001483 | No disk held a bundle as its custodian | A gateway goes back to an old disk while its mirror's disk is full. A repair from the origin still brings the text. 0.4.0 passes. From reading, we suspect `give_way` in `mirror/guardian.rs` |
 | 99001952 | A resident never saw an alert | Not traced |
 | 99002783 | Order | Not traced |
 | 99002077 | Order | Not traced |
