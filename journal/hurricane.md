@@ -81,6 +81,22 @@ The machine was busy, except for `report`.
 
 So `plan` is not usable at 5,000 nodes. Each trial ran on one thread, and a sample showed route search on top. The likely cause is that a design has thousands of small channels, where the search gains by passing large ones whole.
 
+### Timed again
+
+The planner was not redesigned, and nothing was made faster. These are single runs of the release profile, on invented lists of sites with 100 residents to a site.
+
+| | 1,000 sites | 2,510 | 5,023 |
+| --- | --- | --- | --- |
+| `region import`, s | 0.13 | 0.45 | 1.1 |
+| `region keys`, s | 0.36 | 0.78 | 1.7 |
+| `region sign`, s | 0.56 | 1.3 | 2.7 |
+| The operator's folder, MiB | 118 | 57 | 113 |
+| `plan --jobs 2`, s | 242, and 429 of CPU | not run | not run |
+
+That design was all Wi-Fi, so it had no mail to play by radio, and is the easy case. On the county `european`, `plan` took 238 CPU-s and played four storms for its verdict, where 0.4.0 took 78.
+
+Eight fault seeds took 17.6 CPU-s, against 35.3 in an incremental build with no link-time optimisation, which was a few commits older. In that build's profiles no function had over 1.3% of the trials, or 2.6% of `european`'s plan.
+
 ## On real processes
 
 ### The question for several machines
