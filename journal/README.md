@@ -134,6 +134,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/family-and-groups](checks/family-and-groups.md): What a model found in check-ins, groups and the longer lifetime
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
+- [checks/release](checks/release.md): A model's check of 0.5.0 from outside, and what it left out
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [checks/changed-tests-and-names](checks/changed-tests-and-names.md): A model's rulings on the tests changed since 0.4.0, and a call that lost its name
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why

@@ -55,9 +55,16 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99002783 | Order | Not traced |
 | 99002077 | Order | Not traced |
 | 99003084 | Order | Not traced |
-| 99001463 | A group's lists differ | Not traced |
+| 99001463 | A group's lists differ | A member is added again by someone who then leaves for good. Her requests for the list seem to be refused by a full store of 32 KiB, as the trial passes with 256 KiB. Posts still reach her |
 | 99001680 | A gap stayed pending after its expiry | Not traced |
 | 99001985 | All settled only after 30 hours | Not traced |
+
+### Upgrades
+
+A black-box check upgraded five real nodes and their apps from each of the four earlier releases, with mail waiting everywhere. As written, it fails from each. It looks for an emergency with no recipient in the desk's conversation, and that is now a call. It also misses `plan` in the help, which is now an alias, and from 0.1.0 three older changes. The changelog lists all of these.
+A copy that looks in `harbor app calls` instead found the call, and no message missing, doubled or out of order, at 1375a13b.
+
+`storm` was not timed on real processes in turn with 0.4.0 on the last build.
 
 ## 0.3.0 against 0.2.0
 
