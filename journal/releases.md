@@ -9,8 +9,8 @@
 | [Saved texts that are lost with their gateways](mirror.md) | 6,200 | 0 | 0 | Holds |
 | The mirror's airtime, measured in `storm-third` | | 0.5% | 1% | Holds |
 | "Saved" on real processes, p99 | 4 ms | 38 to 40 ms | 50 ms | Holds |
-| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.6, 18, 38 | 3, 30, 45 | Holds, also if none is taken |
-| Desks that show each call | | 1.13 | 1.25 | Holds |
+| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 5.2, 21, 41 | 3, 30, 45 | The first misses by 73%, on seeds 8611 to 8616 at 1375a13b. Seeds 8601 to 8606 gave 2.6, 18 and 38 at b1447616. Whether the seeds or the code made the difference is not known |
+| Desks that show each call | | 1.39 | 1.25 | Missed by 11% in those runs. The earlier ones gave 1.13 |
 | [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
 | `shelter`: later texts | 37,723 | 6,028 | 4,500 | Missed by 34% |
 | `wiped-homes`: the slowest emergency | 5,766 | 1.7 | 10 | Holds |
