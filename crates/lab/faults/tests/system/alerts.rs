@@ -77,3 +77,9 @@ fn alerts_that_wait_for_a_slow_link_outlast_a_change_of_plan() {
         story.play(HOUR_S, &["alert_unshown=0"]);
     }
 }
+
+/// The alerter's clock reads 1970 as she issues it with no gateway, and is right again before she reaches one.
+#[test]
+fn an_alert_sounds_although_its_slow_clock_was_put_right_while_it_waited() {
+    crate::stranded::play_open("99001952");
+}

@@ -15,12 +15,6 @@ fn known_issue_some_disk_always_holds_a_saved_bundle() {
 }
 
 #[test]
-#[should_panic(expected = "never saw the alert")]
-fn known_issue_an_alert_reaches_every_resident_in_a_trial() {
-    play_open("99001952");
-}
-
-#[test]
 #[should_panic(expected = "placed out of send order")]
 fn known_issue_check_ins_keep_their_order_after_an_untold_restore() {
     play_open("99002783");

@@ -52,6 +52,7 @@ impl<S: Storage> Client<S> {
         let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
         // However short the time that the app failed to count, a message that was written since misjudged the gateway's clock.
         let was_adrift = clock.readings(now).is_adrift;
+        let last = clock.witnessed_readings();
         let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
         let (now, readings) = (clock.now(), clock.readings(clock.now()));
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
@@ -68,7 +69,7 @@ impl<S: Storage> Client<S> {
             self.discount_guessed_time(now);
             self.spare_calls(missed);
         }
-        self.date_alerts(now, gateway, missed);
+        self.date_alerts(now, gateway, missed, &last);
         now
     }
 

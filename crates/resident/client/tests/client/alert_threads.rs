@@ -199,6 +199,35 @@ fn an_update_that_a_slow_device_issues_with_no_gateway_is_dated_anew_although_it
     assert_eq!(offers[0].0.issued_s, first.issued_s + 2 * 3600);
 }
 
+/// The app attaches at `START`, issues an alert with no gateway a day later, and attaches again a day after that, with its
+/// clock right. `lags` is how slow that was the first two times. Returns the date that is offered.
+fn date_after_correction(lags: [Duration; 2]) -> Instant {
+    let slow = |time: Instant, lag| Instant::ZERO + (time - Instant::ZERO).saturating_sub(lag);
+    let (mut desk, now) = device(DESK, Default::default(), slow(START, lags[0]));
+    attach(&mut desk, now, 0, START);
+    let (mut desk, now) = device(DESK, desk.into_parts().1, slow(START + DAY, lags[1]));
+    desk.issue_alert(now, None, warning("Leave")).expect("a sound alert");
+    desk.drive(now).expect("a sound store");
+    let (mut desk, now) = device(DESK, desk.into_parts().1, START + 2 * DAY);
+    let (_, offers) = attach(&mut desk, now, 0, START + 2 * DAY);
+    Instant::ZERO + Duration::from_secs(offers[0].0.issued_s.into())
+}
+
+#[test]
+fn an_alert_with_an_impossible_date_is_dated_anew_although_its_clock_has_been_put_right() {
+    assert_eq!(date_after_correction([Duration::ZERO, 9 * DAY]), START + 2 * DAY);
+}
+
+#[test]
+fn a_lag_that_the_last_gateway_saw_is_made_good_although_the_clock_has_been_put_right() {
+    assert_eq!(date_after_correction([5 * HOUR; 2]), START + DAY);
+}
+
+#[test]
+fn an_alert_that_waited_in_a_closed_app_keeps_a_date_that_nothing_speaks_against() {
+    assert_eq!(date_after_correction([Duration::ZERO; 2]), START + DAY);
+}
+
 #[test]
 fn an_alert_that_is_only_dated_anew_sounds_no_second_time() {
     let (mut desk, now) = device(DESK, Default::default(), START);

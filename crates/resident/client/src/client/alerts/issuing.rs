@@ -10,7 +10,7 @@ use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
 use super::{Note, Term, last_warning, seconds, sequels, unix};
 use crate::client::Client;
-use crate::clock::{LEAST_LEAP, TOLERANCE};
+use crate::clock::{LEAST_LEAP, Readings, TOLERANCE};
 use crate::{Error, Storage};
 
 fn unix_s(time: Instant) -> u32 {
@@ -171,30 +171,66 @@ impl<S: Storage> Client<S> {
         if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }
     }
 
-    /// A link has opened, and `missed` is the time for which that shows the app to have been closed.
-    pub(in crate::client) fn date_alerts(&mut self, now: Instant, gateway: GatewayClock, missed: Duration) {
+    /// A link has opened, and `missed` is the time for which that shows the app to have been closed. `last` is what the
+    /// clocks read as the link before it opened.
+    pub(in crate::client) fn date_alerts(
+        &mut self,
+        now: Instant,
+        gateway: GatewayClock,
+        missed: Duration,
+        last: &Readings,
+    ) {
         (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
-        let lag = self.lag_behind_gateway(now);
         let unsaved = self.alerts.ledger.iter().filter(|(it, note)| note.is_unsaved && !self.is_replaced(it));
-        for (signed, Note { heard, term, moved_s, .. }) in Vec::from_iter(unsaved.cloned()) {
+        for (signed, note) in Vec::from_iter(unsaved.cloned()) {
             // It may have been issued after that time.
-            let (heard, issued) = (heard + missed, unix(signed.issued_s.saturating_sub(moved_s)));
-            let shift_s = (lag.as_secs() as u32).saturating_sub(moved_s);
+            let heard = note.heard + missed;
+            let date = self.mended_date(now, &signed, &note, missed, last);
+            let shift_s = unix_s(date).saturating_sub(signed.issued_s);
             self.edit_alert(signed.id, |note| note.heard = heard);
-            if let Some(term) = term {
+            if let Some(term) = note.term {
                 self.advance_term(now, &signed, heard, term);
-            } else if shift_s > 0 && issued <= self.wall(now) + TOLERANCE {
+            } else if shift_s > 0 {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
                 let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..redating(&signed) };
-                if let Ok(again) =
-                    self.sign_alert(issued + lag, None, Some(signed.thread.begun_s), warning, extras)
-                {
+                if let Ok(again) = self.sign_alert(date, None, Some(signed.thread.begun_s), warning, extras) {
                     self.keep_alert(now, again, Note::own(heard));
                 }
             }
             self.put_alerts();
         }
+    }
+
+    /// The date that a waiting alert's clock gave it, plus as much as that clock was slow. It may have been put right
+    /// since. The alert's age leaves out time for which the app was closed, so it overrules only a date in doubt.
+    fn mended_date(
+        &self,
+        now: Instant,
+        signed: &Signed,
+        note: &Note,
+        missed: Duration,
+        last: &Readings,
+    ) -> Instant {
+        let issued = unix(signed.issued_s.saturating_sub(note.moved_s));
+        let lag = self.lag_behind_gateway(now);
+        let by_lag = if issued <= self.wall(now) + TOLERANCE { issued + lag } else { issued };
+        let by_age = Instant::ZERO
+            + (self.alert_date(now) - Instant::ZERO).saturating_sub(now - (note.heard + missed));
+        // Times that had passed when it was issued, unless this gateway shows their clocks to be fast.
+        let is_possible = |time: &Instant| *time <= by_age + TOLERANCE;
+        let by_last = (note.heard >= last.steady)
+            .then(|| last.gateway + (note.heard - last.steady))
+            .filter(is_possible);
+        let by_doubt = Some(issued + seconds(signed.alert().extras.doubt_s)).filter(is_possible);
+        let latest = if by_last.max(by_doubt) > Some(by_lag + TOLERANCE) {
+            by_age
+        } else {
+            let made_good =
+                by_last.map_or(Duration::ZERO, |_| (last.gateway - last.device).saturating_sub(lag));
+            by_age.min(by_lag + made_good)
+        };
+        if latest > by_lag + TOLERANCE { latest } else { by_lag }
     }
 
     /// Signs a waiting alert again with the date that it would have had at this gateway, and with the same end.
