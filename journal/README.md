@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [phones](phones.md): Running the same engine in a browser
 - [calls-under-two-names](calls-under-two-names.md): Bringing together the parts of a call that a restore or an upgrade has named apart
 - [counties](counties.md): Names, routes and fair shares across borders
+- [neighbours-share](neighbours-share.md): A neighbour's surplus, its files, and ways round a county that drops mail
 - [evacuees-abroad](evacuees-abroad.md): Attaching in a host county, and telling the home in 20 bytes that no neighbour can forge
 - [visitors](visitors.md): Calling for help at a gateway of another region or version
 - [shelter](shelter.md): Serving a crowd of phones from one gateway

@@ -376,13 +376,15 @@ fn two_running_counties_carry_mail_take_in_an_evacuee_whose_county_is_gone_and_p
     office.start(&format!("app --folder ana --gateway 127.0.0.1:{} follow", port + PORTS_EACH + 4))?;
     office.until("app --folder ana list Ben", "Safe?")?;
     office.run("app --folder ana send --to Ben Sheltered --until delivered")?;
+    assert!(!office.run("app --folder ana status")?.contains("No gateway in reach"));
 
     office.run("region end-treaty hill.toml hill bay")?;
     office.run("app --folder ben --region hill/region.plan publish")?;
     let status = format!("status 127.0.0.1:{}", port + PORTS_EACH + 2);
     office.until(&status, &format!("(plan {})", office.plan("hill")?.serial))?;
-    // Her mail no longer comes to the host.
+    // Her mail no longer comes to the host, so it takes none from her either, and her app says so.
     office.until_said("app --folder ana status", "No gateway in reach")?;
+    office.refuses("app --folder ana send --to Ben Stranded --timeout-s 2", "call --visit")?;
     office.start("node bay/nodes/School/node.toml")?;
     office.until_said("watch bay --once", "border with hill: down")?;
     office.says(&status, "down     School - Depot (hill)")

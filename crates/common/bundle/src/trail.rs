@@ -16,10 +16,13 @@ pub struct Trail {
     /// The least distance that it has been from its target, since the last two changed. A way to a border may pass a
     /// node that is further off, and that must not choose a border which leads back.
     pub nearest: Option<NonZeroU32>,
+    /// The neighbour that handed it to this county. It is not worth its bits on the air or on a disk.
+    pub brought_by: Option<CountyCode>,
 }
 
 impl Trail {
-    pub const NONE: Self = Self { crossings: 0, is_overland: false, dead_ends: [None; 3], nearest: None };
+    pub const NONE: Self =
+        Self { crossings: 0, is_overland: false, dead_ends: [None; 3], nearest: None, brought_by: None };
 
     pub fn is_imported(self) -> bool {
         self.crossings > 0
@@ -32,12 +35,12 @@ impl Trail {
 
     /// Without what is seldom worth its bits.
     pub fn for_air(self) -> Self {
-        Self { nearest: self.nearest.filter(|_| !self.is_short()), ..self }
+        Self { nearest: self.nearest.filter(|_| !self.is_short()), brought_by: None, ..self }
     }
 
     /// For a bundle that sets out again, or for another target.
     pub fn afresh(self) -> Self {
-        Self { crossings: self.crossings.min(1), ..Self::NONE }
+        Self { crossings: self.crossings.min(1), brought_by: self.brought_by, ..Self::NONE }
     }
 
     /// `None` if it has met too many.

@@ -12,6 +12,10 @@ pub struct Sketch {
     /// The first number of each run of nodes, in order, and their district.
     pub runs: Vec<(u16, u8)>,
     pub ties: Vec<Tie>,
+    /// The numbers at which runs of nodes with no link begin and end, by turns.
+    pub unlinked: Vec<u16>,
+    /// What its fastest channel sends while it is on the air.
+    pub air_bytes_per_s: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,7 +84,15 @@ impl Sketch {
                 }
             }
         }
-        Self { runs, ties: ties.into_iter().collect() }
+        let rates = region.channels.iter().map(|channel| {
+            (channel.frame_bytes as f64 / channel.airtime(channel.frame_bytes).as_secs_f64()).ceil() as u32
+        });
+        let air_bytes_per_s = rates.max().unwrap_or(0);
+        Self { runs, ties: ties.into_iter().collect(), unlinked: unlinked(region), air_bytes_per_s }
+    }
+
+    pub fn is_unlinked(&self, number: u16) -> bool {
+        self.unlinked.partition_point(|&edge| edge <= number) % 2 == 1
     }
 
     /// There is always one.
@@ -92,4 +104,17 @@ impl Sketch {
     pub fn district_of(&self, number: u16) -> u8 {
         self.runs[..self.runs.partition_point(|run| run.0 <= number)].last().map_or(0, |run| run.1)
     }
+}
+
+/// The last run ends, as a node that is newer than the sketch may have a link.
+fn unlinked(region: &Region) -> Vec<u16> {
+    let linked = BTreeSet::from_iter(region.links.iter().flat_map(|link| [link.a, link.b]));
+    let mut edges = Vec::new();
+    for node in region.node_ids().filter(|node| !linked.contains(node) && !region.is_guest(*node)) {
+        if edges.pop_if(|end| *end == node.number()).is_none() {
+            edges.push(node.number());
+        }
+        edges.push(node.number().saturating_add(1));
+    }
+    edges
 }

@@ -23,6 +23,9 @@ pub enum Harsh {
     /// A sync takes as long as all the faults.
     HungDisks,
     /// The dispatchers who are at their desks take calls, so marks travel too. Otherwise every call stays untaken.
+    ///
+    /// It is off by default, as a call that is taken stops moving between desks, and the trials would then test less of
+    /// that. Turn it on after a change to calls, and before a release. See journal/checks/seeds.md.
     Takers,
     /// Half of the phones are attached only for short looks, until hours after the faults.
     Pockets,
@@ -33,6 +36,10 @@ pub enum Harsh {
     /// Residents write to groups, and change their lists.
     Groups,
     /// The region is dealt out among several counties.
+    ///
+    /// That tests routes, notes and refuges abroad. It is off by default, as it takes out the calls, alerts and plans of
+    /// all who cross a border. Turn it on after a change to routing, custody or whereabouts, and before a release. See
+    /// journal/counties.md.
     Borders,
 }
 

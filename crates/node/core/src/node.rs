@@ -129,9 +129,9 @@ impl<D: Disk> Node<D> {
         })
     }
 
-    /// Without it, the node gives its residents no passes, and takes only their signatures from abroad.
-    pub fn set_gossip_key(&mut self, key: [u8; 32]) {
-        self.whereabouts.gossip_key = Some(key);
+    /// Without them, the node gives its residents no passes, and takes only their signatures from abroad.
+    pub fn set_keys(&mut self, keys: &harbor_region::NodeKeys) {
+        self.whereabouts.pass_secrets = Some(keys.into());
     }
 
     /// A connection's first packet opens it.

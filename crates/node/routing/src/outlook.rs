@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, Lane, Trail};
-use harbor_carrier::Capacity;
+use harbor_carrier::{Capacity, Queue};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::loads::Tier;
 use crate::search::Terms;
 use crate::topology::Topology;
-use crate::{Hop, Journey, Loss, Router, Step};
+use crate::{Hop, Journey, Loss, PortId, Router, Step};
 
 const TYPICAL_TEXT_BYTES: u32 = 100;
 /// A queue with fewer bundles than this leaves at once.
@@ -173,6 +173,21 @@ impl Router {
         queues
             .find(|queue| (queue.contact, queue.lane) == (graph.contact(hop), lane))
             .map_or(0, |queue| queue.bundles)
+    }
+
+    /// The queues of one of this node's ports.
+    pub fn queues_at(&self, port: PortId) -> impl Iterator<Item = &Queue> {
+        let (carrier, segment) = self.graph().owner(port);
+        self.queues(carrier).iter().filter(move |queue| queue.contact.segment == segment)
+    }
+
+    /// How much of a lane's duty at such a port is spent, or is owed to what is queued.
+    pub fn duty_used(&self, port: PortId, lane: Lane) -> f64 {
+        let (segment, tier) = (self.graph().segment(port), Tier::of(lane));
+        let Capacity::Metered { duty: Some(duty) } = segment.capacity else { return 0.0 };
+        let queues = self.queues_at(port).filter(|queue| Tier::of(queue.lane) <= tier);
+        let queued_s = queues.map(|queue| queue.sealed_bytes).sum::<u64>() as f64 / segment.bytes_per_s;
+        (self.topology.loads.load(port).spent + queued_s / duty.allowance.as_secs_f64()) / tier.share()
     }
 
     /// Since when no port that this node has heard of has had a backlog.

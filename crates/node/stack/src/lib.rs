@@ -88,7 +88,7 @@ impl<D: Disk> Stack<D> {
         let Config { plan, id, keys, .. } = config.clone();
         let streams = Streams::new(&plan, foreign(&config), id, keys.clone(), rng.random(), now);
         let mut node = Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?;
-        node.set_gossip_key(*keys.gossip());
+        node.set_keys(&keys);
         let spread = Spread::new(now, config.atlas.graph.clone(), id, own_stream.random(), news_room(&plan));
         Ok(Self {
             bulletins: Bulletins::open(now, spread, &mut node),

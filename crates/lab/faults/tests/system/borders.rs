@@ -5,7 +5,7 @@ use harbor_region::NodeId;
 use harbor_scenario::{Action, DiskState, StartDisk};
 use harbor_sim::Outcome;
 
-use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI};
+use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
 
 const SATELLITE: &str = "carrier = 'satellite', rate_bps = 1000000, delay_ms = 30";
 const SETTLED: [&str; 2] = ["unshown=0", "unsettled=0"];
@@ -117,14 +117,17 @@ fn texts_go_round_a_neighbours_node_whose_disk_has_failed() {
 }
 
 #[test]
-#[should_panic(expected = "unshown is 1")]
-fn known_issue_mail_follows_a_resident_into_the_other_half_of_her_county() {
-    let links = [(1, 4, FIBER), (0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI)];
-    let mut story = story("aabbaa", [0, 1], &links, &[&[1, 2], &[3, 4]]);
-    story.sever(0);
-    story.go(100, BOB, 5);
-    story.send(200, [ANN, BOB], 60);
-    story.play(HOUR_S, &["unshown=0"]);
+fn mail_follows_a_resident_into_the_other_half_of_her_county() {
+    // She goes before the cut, with it, after it, and when the text is already waiting for her.
+    for goes_s in [6, 10, 100, 1000] {
+        let links = [(1, 4, FIBER), (0, 1, WIFI), (2, 3, WIFI), (4, 5, WIFI)];
+        let mut story = story("aabbaa", [0, 1], &links, &[&[1, 2], &[3, 4]]);
+        story.sever(0);
+        story.at(5, Action::Move { resident: BOB, node: None });
+        story.go(goes_s, BOB, 5);
+        chat(&mut story, 200);
+        story.settles_by(HOUR_S / 2);
+    }
 }
 
 /// Ann sends Bob a file that the only channel between them can't carry in its lifetime.
@@ -150,15 +153,34 @@ fn within_one_county_an_oversized_file_is_refused_and_holds_up_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "expired is 1")]
-fn known_issue_a_file_that_is_too_large_for_the_air_abroad_is_refused() {
+fn a_file_that_is_too_large_for_the_air_abroad_is_refused() {
     oversized_file("abbb").play(73 * HOUR_S, &["expired=0"]);
 }
 
 #[test]
-#[should_panic(expected = "accepted_unshown is 2")]
-fn known_issue_a_neighbours_oversized_file_holds_up_none_of_ours() {
+fn a_neighbours_oversized_file_holds_up_none_of_ours() {
     small_file_behind_an_oversized_one("abbb");
+}
+
+#[test]
+fn a_neighbours_large_file_gives_way_to_ours_and_then_goes_on_from_where_it_was() {
+    let mut story = story("abbb", [0, 3], &[(0, 1, WIFI), (2, 3, WIFI)], &[&[1, 2]]);
+    story.region.channels[0].duty = 0.02;
+    story.send_as(Class::Bulk, 100, [ANN, BOB], 200_000);
+    story.go(10, CAI, 1);
+    (1..4).for_each(|turn| _ = story.send_as(Class::Bulk, turn * 8000, [CAI, BOB], 2000));
+    let outcome = story.play(24 * HOUR_S, &["unshown=0", "refused=0", "all_p50_s=3600"]);
+    assert!(outcome.summary.air_bytes["bulk"] < 240_000, "{:?}", outcome.summary.air_bytes);
+}
+
+#[test]
+fn a_photo_for_a_node_abroad_is_refused_only_if_every_way_there_takes_the_air() {
+    for (home, refusals) in [(1, 0), (2, 0), (3, 1)] {
+        let mut story = story("abbb", [0, home], &[(0, 1, WIFI), (1, 2, FIBER)], &[&[1, 2], &[2, 3]]);
+        story.send_as(Class::Bulk, 100, [ANN, BOB], 1_000_000);
+        let outcome = story.play(600, &["accepted_unshown=0"]);
+        assert_eq!(outcome.summary.drops.get("refused_too_large").copied().unwrap_or(0), refusals);
+    }
 }
 
 /// Ann writes to Bob, who is away. Cai's text from a third county is then to wait for him at the same gateway.
@@ -179,7 +201,55 @@ fn a_gateway_keeps_mail_from_two_neighbours() {
 }
 
 #[test]
-#[should_panic(expected = "unshown is 1")]
-fn known_issue_a_gateway_keeps_mail_from_one_neighbour_while_another_floods_it() {
+fn a_gateway_keeps_mail_from_one_neighbour_while_another_floods_it() {
     text_waits_abroad_beside_a_flood_of(200);
+}
+
+/// The nearer of two ways is through a county that takes mail and keeps it, as its one link is shut for a week.
+fn county_between() -> Story {
+    let shut = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 604800, for_s = 30";
+    let near = [(0, 1, WIFI), (1, 2, shut), (2, 3, WIFI)];
+    let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
+    story("abbcddd", [0, 3], &[&near[..], &far].concat(), &[])
+}
+
+#[test]
+fn mail_and_its_receipts_go_round_a_county_that_takes_them_and_passes_nothing_on() {
+    for (class, end_s) in [(Class::Emergency, HOUR_S), (Class::Normal, 3 * HOUR_S)] {
+        let mut story = county_between();
+        story.send_as(class, 1000, [ANN, BOB], 60);
+        assert!(count(&story.play(end_s, &SETTLED), "repairs_by_radio") >= 2);
+    }
+}
+
+#[test]
+fn a_county_between_that_is_wiped_or_destroyed_loses_nothing_though_the_sender_has_left() {
+    // Bob lives beyond that county, or has fled there from Ann's own node.
+    for (is_destroyed, home) in [(false, 3), (true, 3), (false, 0), (true, 0)] {
+        let hourly = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 3600, for_s = 300";
+        let near = [(0, 1, WIFI), (1, 2, hourly), (2, 3, WIFI)];
+        let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
+        let mut story = story("abbcddd", [0, home], &[&near[..], &far].concat(), &[]);
+        story.go(10, BOB, 3);
+        for class in [Class::Emergency, Class::Normal, Class::Normal, Class::Bulk] {
+            story.send_as(class, 1000, [ANN, BOB], 60);
+        }
+        story.at(1010, Action::Move { resident: ANN, node: None });
+        let nodes = vec![NodeId(1), NodeId(2)];
+        story.at(1020, Action::Kill(nodes.clone()));
+        if !is_destroyed {
+            story.at(1021, Action::Start { nodes, disk: StartDisk::Empty });
+        }
+        assert!(count(&story.play(5 * HOUR_S, &["unshown=0"]), "repairs_by_radio") >= 4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "unshown is 1")]
+fn known_issue_an_evacuees_notes_go_round_a_county_that_passes_nothing_on() {
+    let mut story = county_between();
+    story.go(5, CAI, 0);
+    story.go(1000, ANN, 3);
+    story.send(2000, [CAI, ANN], 60);
+    story.play(24 * HOUR_S, &["unshown=0"]);
 }

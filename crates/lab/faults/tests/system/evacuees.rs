@@ -111,19 +111,26 @@ fn an_emergency_finds_one_of_a_crowd_whose_notes_are_still_on_their_way() {
 }
 
 #[test]
-fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_until_their_county_has_lost_a_key() {
-    let [with_passes, with_proofs] = [false, true].map(|has_lost_a_key| {
+fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_but_only_to_their_home_once_their_county_has_lost_a_key() {
+    let airtime_s = |has_lost_a_key, is_home_gone| {
         let mut story = Story::new([3, 0], &[(0, 1, WIFI), (0, 2, WIFI), (3, 4, WIFI)], &[&[2, 3]]);
         story.counties = ["coast", "coast", "coast", "hills", "hills"].map(String::from).into();
         story.region.nodes[1].revoked = has_lost_a_key;
         story.crowd = vec![0; 200];
+        if is_home_gone {
+            story.go(5, BOB, 2);
+            story.at(9, Action::Kill(vec![NodeId(0)]));
+        }
         for who in (3..203).map(ResidentId) {
             story.go(10, who, 4);
         }
         (3..13).for_each(|who| _ = story.send(1500, [BOB, ResidentId(who)], 60));
         story.play(HOUR_S / 2, &["unshown=0"]).summary.channels.values().map(|it| it.airtime_s).sum::<f64>()
-    });
-    assert!(with_passes < with_proofs / 2.0, "{with_passes} s against {with_proofs} s");
+    };
+    let with_proofs = airtime_s(true, true);
+    for with_passes in [airtime_s(false, false), airtime_s(false, true), airtime_s(true, false)] {
+        assert!(with_passes < with_proofs / 2.0, "{with_passes} s against {with_proofs} s");
+    }
 }
 
 #[test]
@@ -144,12 +151,16 @@ fn mail_and_notes_that_reach_different_remnants_of_a_county_meet_at_its_refuge()
     story.settles_by(2 * HOUR_S);
 }
 
-fn texts_find_a_crowd_within_an_hour(has_revoked_a_node: bool) {
+fn texts_find_a_crowd_within_an_hour(has_revoked_a_node: bool, is_home_gone: bool) {
     let mut story = Story::new([3, 0], &[(0, 1, WIFI), (0, 2, WIFI), (3, 4, WIFI)], &[&[2, 3]]);
     story.counties = ["coast", "coast", "coast", "hills", "hills"].map(String::from).into();
     story.region.nodes[1].revoked = has_revoked_a_node;
     story.region.channels[0].duty = 0.02;
     story.crowd = vec![0; 300];
+    if is_home_gone {
+        story.go(5, BOB, 2);
+        story.at(9, Action::Kill(vec![NodeId(0)]));
+    }
     (3..303).for_each(|who| story.go(10, ResidentId(who), 4));
     (3..303).step_by(30).for_each(|who| _ = story.send(60, [BOB, ResidentId(who)], 60));
     story.play(HOUR_S, &["unshown=0"]);
@@ -157,11 +168,17 @@ fn texts_find_a_crowd_within_an_hour(has_revoked_a_node: bool) {
 
 #[test]
 fn texts_soon_find_a_crowd_abroad_by_a_scarce_radio() {
-    texts_find_a_crowd_within_an_hour(false);
+    texts_find_a_crowd_within_an_hour(false, false);
+    texts_find_a_crowd_within_an_hour(false, true);
+}
+
+#[test]
+fn texts_soon_find_a_crowd_abroad_whose_county_has_revoked_a_node() {
+    texts_find_a_crowd_within_an_hour(true, false);
 }
 
 #[test]
 #[should_panic(expected = "unshown is")]
-fn known_issue_texts_soon_find_a_crowd_abroad_whose_county_has_revoked_a_node() {
-    texts_find_a_crowd_within_an_hour(true);
+fn known_issue_texts_soon_find_a_crowd_abroad_whose_home_is_gone_after_a_revocation() {
+    texts_find_a_crowd_within_an_hour(true, true);
 }

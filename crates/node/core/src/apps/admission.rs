@@ -273,13 +273,14 @@ fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: D
         let smaller = refuse_way(cx, target, most, life).filter(|it| matches!(it, Refusal::TooLarge { .. }));
         return smaller.or(Some(too_large(most)));
     }
+    let byte_airtime = cx.routes.least_airtime_abroad(target);
     let mut step = |lane, sealed_bytes| cx.routes.route(cx.now, Journey { target, lane, sealed_bytes });
     // An emergency waits only for its windows.
     let idle = step(Lane::Emergency, 0)?.wait;
     let [texts, backlog] = [Lane::Text, Lane::Bulk]
         .map(|lane| step(lane, 0).map_or(Duration::ZERO, |step| step.wait.saturating_sub(idle)));
     let mut idle_wait = |bytes| {
-        let step = step(Lane::Bulk, bytes)?;
+        let step = step(Lane::Bulk, bytes).filter(|_| byte_airtime * bytes < MOST_AIRTIME)?;
         let wait = step.wait.saturating_sub(backlog);
         (wait < life && (step.metered_hops == 0 || wait < idle + MOST_AIRTIME)).then_some(wait)
     };

@@ -39,6 +39,7 @@ impl Apps {
             cx.custody.set_place(key, Place::Mailbox);
             cx.custody.note_wait(key, entry);
             detours::share_with_refuge(cx, key, entry);
+            detours::follow_round(cx, key, entry);
             return self.forward(cx, key, entry, &claimants);
         }
         // These steps can't repeat: a hint is used once, and nodes on an IP path agree.

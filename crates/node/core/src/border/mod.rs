@@ -1,10 +1,13 @@
 //! Mail between counties.
 //!
 //! Each county has names of its own for nodes, so a bundle is renamed as it crosses. A border passes residents' mail
-//! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air. `ways` keeps a bundle's
-//! trail, and finds it a new course when no way is left.
+//! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
+//! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Repairs `bypass` the
+//! counties that may have dropped them.
 
+mod bypass;
 mod shares;
+mod surplus;
 mod ways;
 
 use harbor_bundle::{Budget, Bundle, Kind};
@@ -15,7 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::custody::{Custody, Place};
 use crate::whereabouts;
+pub use bypass::{Doubts, bypass};
 pub use shares::Shares;
+pub use surplus::Surplus;
 pub use ways::{Ways, turn_to_heir};
 
 /// What one node knows of a border.
@@ -51,8 +56,8 @@ impl Border {
     pub fn export(self, Bundle { envelope, route, .. }: &mut Bundle) {
         envelope.to = envelope.to.across(self.ours, self.theirs);
         route.target = route.target.across(self.ours, self.theirs);
-        // The other side heeds neither, and these take the fewest bits.
-        (route.overland, route.budget.metered) = (false, 0);
+        // The other side heeds none of these, and so they take the fewest bits.
+        (route.overland, route.budget.metered, route.trail.brought_by) = (false, 0, None);
     }
 
     /// False if it is nothing that a border passes. A neighbour's word that fiber is cut must not change routes here.
@@ -61,6 +66,7 @@ impl Border {
         route.target = route.target.seen_from(self.ours);
         (route.overland, route.budget) = (false, Budget::FULL);
         route.trail.crossings = route.trail.crossings.saturating_add(1);
+        route.trail.brought_by = Some(self.theirs);
         // A guest's place in the plan is nobody's address.
         if graph.is_guest(route.target) {
             route.target = envelope.to.home;

@@ -134,7 +134,8 @@ impl<D: Disk> Custody<D> {
     fn can_take(&self, bundle: &Bundle, can_leave: impl FnOnce() -> bool) -> bool {
         let claim = Claim::of(bundle.envelope.kind, bundle.route.standing);
         let bytes = bundle.envelope.sealed.len() as u64;
-        if bundle.route.trail.is_imported() && !self.has_room_for_imports(claim, bytes) {
+        let is_modest = bundle.route.trail.brought_by.is_some_and(|county| self.is_modest(county, bytes));
+        if bundle.route.trail.is_imported() && !is_modest && !self.has_room_for_imports(claim, bytes) {
             return self.has_room_for_imports(Claim::FirstEmergency, bytes)
                 && self.has_room_to_pass(claim, bytes)
                 && can_leave()
@@ -142,6 +143,7 @@ impl<D: Disk> Custody<D> {
         }
         // A note is what sets its mailbox's mail moving.
         let is_fair = claim.is_emergency()
+            || is_modest
             || bundle.envelope.kind == Kind::Note
             || self.is_within_share_of(bundle.envelope.to, bundle.route.target, bytes);
         let has_room = is_fair && self.has_room(claim, bytes)

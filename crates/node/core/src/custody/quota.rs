@@ -1,7 +1,7 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
 use harbor_bundle::{Bundle, Instant, Kind, Lane, Mailbox, Standing};
-use harbor_region::NodeId;
+use harbor_region::{CountyCode, NodeId};
 use harbor_store::{Disk, Key, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +16,9 @@ const CROWDED_PERCENT: u64 = 40;
 const SHARE_PERCENT: u64 = 10;
 /// One file may be larger than a share, beside this much. Receipts and texts may wait here for days.
 const SLIGHT_PERCENT: u64 = 1;
+
+/// A neighbouring county that holds under the first of these is held to no share, until all hold the second.
+const MODEST_NEIGHBOUR_PERCENTS: [u64; 2] = [3, 50];
 
 /// What is sealed already may go beyond a sender's share, up to this, if its mailbox is within its own. Otherwise
 /// mail for one who never comes back would hold up the rest, and the receipts that release others' mail.
@@ -75,6 +78,8 @@ pub struct Destinations {
     emergencies: (u64, u64),
     /// The same of all that has come from other counties.
     imports: (u64, u64),
+    /// And by the neighbour that brought it, where that is known.
+    by_neighbour: FxHashMap<CountyCode, (u64, u64)>,
     file_bytes: u64,
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
@@ -117,7 +122,10 @@ impl Destinations {
 
     fn totals(&mut self, entry: &Entry) -> impl Iterator<Item = &mut (u64, u64)> {
         let emergencies = entry.marks.is_emergency().then_some(&mut self.emergencies);
-        emergencies.into_iter().chain(entry.trail.is_imported().then_some(&mut self.imports))
+        let neighbours = entry.trail.brought_by.map(|county| self.by_neighbour.entry(county).or_default());
+        [emergencies, entry.trail.is_imported().then_some(&mut self.imports), neighbours]
+            .into_iter()
+            .flatten()
     }
 
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
@@ -369,6 +377,15 @@ impl<D: Disk> Custody<D> {
         self.percent_full_with(more_bytes) < CROWDED_PERCENT
             || self.destinations.imports.1 * 100 < self.quota_bytes * percent
                 && self.destinations.imports.0 * 100 < MAX_BUNDLES * percent
+    }
+
+    /// Whether a neighbour has so little here that another's flood must not shut it out.
+    pub(super) fn is_modest(&self, neighbour: CountyCode, more_bytes: u64) -> bool {
+        let Destinations { by_neighbour, imports, .. } = &self.destinations;
+        let held = [by_neighbour.get(&neighbour).copied().unwrap_or_default(), *imports];
+        held.into_iter().zip(MODEST_NEIGHBOUR_PERCENTS).all(|((count, bytes), percent)| {
+            (bytes + more_bytes) * 100 < self.quota_bytes * percent && count * 100 < MAX_BUNDLES * percent
+        })
     }
 
     /// The bytes of a sender's own bundles.

@@ -60,7 +60,10 @@ impl Transit {
                 }) {
                     self.shadows.keep(cx, hop, key, &entry);
                 }
-                return cx.custody.let_go(cx.now, key, &entry);
+                if self.doubts.send_again(cx, key, &entry).is_none() {
+                    cx.custody.let_go(cx.now, key, &entry);
+                }
+                return;
             }
         }
         cx.tally.count("returned");
@@ -133,6 +136,7 @@ impl Transit {
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };
+            self.doubts.note_arrival(cx, &bundle);
             charge.into_iter().for_each(|charge| self.shares.charge(charge));
             peer.inspect(|&peer| self.standoffs.note_taken(now, peer, sealed_bytes));
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });

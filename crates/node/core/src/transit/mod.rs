@@ -30,7 +30,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
-use crate::border::{Shares, Ways};
+use crate::border::{Doubts, Shares, Surplus, Ways};
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
@@ -54,7 +54,7 @@ const SLOW_CROSSING: Duration = Duration::from_secs(30);
 const QUICKER_BY: u32 = 8;
 
 /// The bundles that carriers have, each with its hop, what that leaves of its budget, and its place in the queue.
-type InFlight = FxHashMap<Ticket, (Hop, Budget, Due)>;
+pub type InFlight = FxHashMap<Ticket, (Hop, Budget, Due)>;
 
 #[derive(Default)]
 pub struct Transit {
@@ -78,6 +78,8 @@ pub struct Transit {
     hurry: Hurry,
     ways: Ways,
     shares: Shares,
+    surplus: Surplus,
+    doubts: Doubts,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -99,6 +101,7 @@ impl Transit {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
         }
+        self.surplus.review(cx, &mut self.in_flight);
         self.manifests.review(cx);
         self.hurry.review(cx, &self.manifests);
         for hop in self.shadows.review(cx).into_iter().chain(std::iter::from_fn(|| cx.routes.poll_probe())) {

@@ -13,6 +13,7 @@ use harbor_store::{Disk, Key};
 
 use super::evidence::{Evidence, SETTLING, Suspicion};
 use crate::apps::Apps;
+use crate::border;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Pages, Place, Second, Stage};
 use crate::whereabouts::addressing;
@@ -180,7 +181,9 @@ impl Repair {
         {
             return rest(self, cx, next_look(second, since).min(last_call));
         }
-        if !self.charge(cx, entry, course, journey) {
+        let bypass = border::bypass(cx, entry, Journey { target: course.target, ..journey });
+        let way = bypass.map_or(course, |(guest, _)| Course::to(guest, Stage::Hinted));
+        if !self.charge(cx, entry, way, journey) {
             return rest(self, cx, next_look(second, second));
         }
         if is_probe {
@@ -199,6 +202,9 @@ impl Repair {
         }
         cx.custody.index.update(key, |entry| entry.lane = bundle.lane());
         cx.custody.send_on(key, course);
+        if let Some((_, trail)) = bypass {
+            cx.custody.set_trail(key, trail);
+        }
     }
 
     /// For one whose recipient has just come. The copy that waited for them should bring a receipt now, unless it is lost.

@@ -179,6 +179,11 @@ impl Sweep {
             }
         } else if is_waiting && round.has_new_routes {
             whereabouts.look_past_window(cx, key, entry);
+        } else if entry.place == Place::Mailbox
+            && (has_news && round.arrivals.contains(&entry.to)
+                || round.has_new_routes && !entry.marks.has_detoured())
+        {
+            detours::follow_round(cx, key, entry);
         }
         let wakes = match entry.place {
             Place::Queued => false,

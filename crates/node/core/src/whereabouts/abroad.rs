@@ -5,7 +5,7 @@
 //! again in *proofs*, which carry their signatures and cost five times as much.
 
 use harbor_bundle::{Envelope, Mailbox, Pass, PassTag, ResidentKey, Signature, Whereabouts as Signed};
-use harbor_region::NodeId;
+use harbor_region::{NodeId, NodeKeys};
 use harbor_store::Disk;
 
 use super::batches::{self, Batch, bundle, is_staying, post};
@@ -66,12 +66,28 @@ pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>>
     postcard::to_extend(&roll, vec![ROLL_V1]).ok()
 }
 
+/// What passes come from.
+pub struct PassSecrets {
+    county: [u8; 32],
+    own: [u8; 32],
+}
+
+impl From<&NodeKeys> for PassSecrets {
+    fn from(keys: &NodeKeys) -> Self {
+        Self { county: *keys.gossip(), own: keys.pair_with(&keys.public()).derive("harbor home's passes 1") }
+    }
+}
+
 impl Whereabouts {
-    /// A thief could make any pass with the gossip key, so a county that has lost a key has none.
+    /// A thief could make any pass with the gossip key. So once a county has lost a key, a pass comes from its home's own,
+    /// and no other node can issue or check it.
     pub fn pass_of<D>(&self, cx: &Context<D>, id: Sender, home: NodeId) -> Option<Pass> {
         let plan = cx.routes.graph().plan();
-        let has_passes = plan.region.treaties.is_some() && !home.is_abroad() && !plan.has_lost_a_key();
-        Some(Pass::issue(self.gossip_key.as_ref().filter(|_| has_passes)?, id.0, home))
+        let secrets =
+            self.pass_secrets.as_ref().filter(|_| plan.region.treaties.is_some() && !home.is_abroad())?;
+        let secret =
+            if plan.has_lost_a_key() { (home == cx.me).then_some(&secrets.own)? } else { &secrets.county };
+        Some(Pass::issue(secret, id.0, home))
     }
 
     /// Whether it is worth keeping for the home. `None` if it is malformed.

@@ -53,6 +53,8 @@ const NO_ROOM_REST: Duration = Duration::from_secs(10);
 
 /// Any more wait for a refresh.
 const MAX_UNSENT: usize = 1 << 16;
+/// The same for proofs that go by air to a part of this county which may be gone.
+const MAX_UNSENT_ROUND: usize = 64;
 
 /// The residents' home, and whom a batch is for.
 type Audience = (NodeId, Hearer);
@@ -133,6 +135,7 @@ impl Announcements {
 
     pub(super) fn add<D>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId, previous: Option<NodeId>) {
         self.tell_keeper(cx, id, home);
+        self.tell_round(cx, id, home);
         let informant = informant(cx, home).filter(|_| !cx.directory.coverage.covers(id));
         for node in
             previous.into_iter().chain(informant).chain(cheap_refuge(cx, home)).filter(|&node| node != home)
@@ -143,6 +146,18 @@ impl Announcements {
 
     pub(super) fn tell_keeper<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId) {
         self.add_for(cx, Rank::News, (home, Hearer::Keeper), id);
+    }
+
+    /// A home in another part of this county still takes itself for the keeper, and only a neighbour can tell it.
+    fn tell_round<D>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId) {
+        let Some(name) = cx.routes.name_in_other_part(cx.now, home) else { return };
+        let audience = (home, Hearer::Other(name));
+        let [first, last] = [0, u8::MAX].map(|fill| (Rank::Refresh, audience, Sender([fill; 8])));
+        if self.unsent.range(first..=last).nth(MAX_UNSENT_ROUND - 1).is_none()
+            || cx.routes.outlook(cx.now, name) == Outlook::Fast
+        {
+            self.add_for(cx, Rank::Refresh, audience, id);
+        }
     }
 
     /// Asks a visitor's keeper for any later note than the one known here, as word of their move may have been lost.
@@ -177,6 +192,7 @@ impl Announcements {
             let is_news = is_news && !cx.routes.keeper(cx.now, home).is_some_and(NodeId::is_abroad);
             is_news.then(|| self.warned.remove(&(home, Hearer::Keeper)));
             self.add_for(cx, if is_news { Rank::News } else { Rank::Refresh }, (home, Hearer::Keeper), id);
+            self.tell_round(cx, id, home);
         }
         while self.next_urgent <= cx.now
             && let Some(audience) = self.unwarned.pop_front()
@@ -228,8 +244,7 @@ impl Announcements {
             self.unsent.range(next..=last).chain(self.unsent.range(first..next)).map(|&(.., id)| id);
         let needs_proof = |id| {
             target.is_abroad()
-                && rank == Rank::News
-                && (target.county() != home.county() || cx.directory.tag(id).is_none())
+                && (target.county() != home.county() || rank == Rank::News && cx.directory.tag(id).is_none())
         };
         let needs_proofs = waiting.clone().next().is_some_and(needs_proof);
         let most = if needs_proofs { MOST_PROOFS } else { Kind::SEALING_BYTES / 9 };

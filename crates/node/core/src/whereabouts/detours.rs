@@ -167,6 +167,22 @@ pub fn share_with_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) 
     cx.take_in(Bundle { route, ..bundle })
 }
 
+/// For a bundle at its keeper. A spare goes through a neighbour to each claimant in another part of this county. One that
+/// has itself come round has left a copy there.
+pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
+    let code = cx.routes.graph().plan().region.code()?;
+    (entry.role != Role::Note && !entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
+    for claimant in Vec::from_iter(cx.directory.claimants(entry.to)) {
+        let Some(place) = cx.routes.name_in_other_part(cx.now, claimant.at) else { continue };
+        let mut bundle = cx.custody.peek(cx.now, key).filter(|it| Call::of(&it.envelope).is_none())?;
+        bundle.route.trail = entry.trail.afresh();
+        cx.take_in(spare(&bundle, place))?;
+        cx.tally.count("sent_round");
+        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
+    }
+    Some(())
+}
+
 /// False if there is no room for it.
 pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) -> bool {
     cx.custody.take_in(cx.now, spare(bundle, place), || true).is_some()

@@ -71,7 +71,7 @@ pub struct Whereabouts {
     inquiries: Inquiries,
     /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
-    pub gossip_key: Option<[u8; 32]>,
+    pub pass_secrets: Option<abroad::PassSecrets>,
 }
 
 impl Whereabouts {
@@ -82,7 +82,7 @@ impl Whereabouts {
             register: Register::default(),
             inquiries: Inquiries::default(),
             superseded: Vec::new(),
-            gossip_key: None,
+            pass_secrets: None,
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::time::Duration;
 
 use harbor_bundle::Trail;
 use harbor_region::{Bond, CountyCode, NodeId, NodeKind, Plan, Sketch};
@@ -113,16 +114,54 @@ impl Chart {
                     county if county == self.county_of[target] => BROKEN,
                     _ => continue,
                 };
-                let length = match by {
-                    Bond::Fiber if trail.is_overland => CUT_FIBER,
-                    Bond::Fiber => 1,
-                    Bond::Link => RADIO_HOP / 16,
-                    Bond::Radio => RADIO_HOP,
-                    Bond::Window => 16 * RADIO_HOP,
-                };
-                open.push(Reverse((distance.saturating_add(length + toll).min(NO_WAY - 1), next)));
+                open.push(Reverse((distance.saturating_add(length(by, trail) + toll).min(NO_WAY - 1), next)));
             }
         }
         distances
+    }
+
+    /// The counties on a shortest way from one district to another, in order, without this one and the last.
+    pub fn counties_between(&self, from: District, target: District, trail: Trail) -> Vec<CountyCode> {
+        let distances = self.distances(target, trail);
+        let way = std::iter::successors(Some(from), |&here| {
+            let nearer = self.ties[here].iter().filter(|&&(next, _)| distances[next] < distances[here]);
+            nearer
+                .min_by_key(|&&(next, by)| distances[next].saturating_add(length(by, trail)))
+                .map(|tie| tie.0)
+        });
+        let mut counties = Vec::from_iter(way.map(|district| self.county_of[district]));
+        counties.retain(|county| ![self.code, self.county_of[target]].contains(county));
+        counties.dedup();
+        counties
+    }
+
+    /// The least that a byte must spend on the air between two nodes, with every link up.
+    pub fn least_airtime(&self, from: NodeId, target: NodeId) -> Option<Duration> {
+        let sketch = |district: District| &self.sketches[&self.county_of[district]].1;
+        let hop = |district| Duration::from_secs(1).checked_div(sketch(district).air_bytes_per_s);
+        let (end, mut is_done) = (self.district_of(target)?, vec![false; self.ties.len()]);
+        let mut open = BinaryHeap::from([Reverse((Duration::ZERO, self.district_of(from)?))]);
+        loop {
+            let Reverse((airtime, district)) = open.pop()?;
+            if district == end {
+                // The hop into its district may also be the hop to it.
+                return Some(airtime).max(hop(end).filter(|_| sketch(end).is_unlinked(target.number())));
+            }
+            if !std::mem::replace(&mut is_done[district], true) {
+                open.extend(self.ties[district].iter().filter(|tie| !is_done[tie.0]).map(|&(next, by)| {
+                    Reverse((airtime + hop(next).filter(|_| by == Bond::Radio).unwrap_or_default(), next))
+                }));
+            }
+        }
+    }
+}
+
+fn length(by: Bond, trail: Trail) -> u32 {
+    match by {
+        Bond::Fiber if trail.is_overland => CUT_FIBER,
+        Bond::Fiber => 1,
+        Bond::Link => RADIO_HOP / 16,
+        Bond::Radio => RADIO_HOP,
+        Bond::Window => 16 * RADIO_HOP,
     }
 }

@@ -185,11 +185,13 @@ impl Bearings {
         if self.0.len() > MOST_BEARINGS {
             self.0.clear();
         }
-        self.0.entry((target, Trail { crossings: 0, nearest: None, ..trail })).or_insert_with(|| {
-            let distances = chart.distances(target, trail);
-            let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
-            Bearing { from_here: distances[here], from_gates }
-        })
+        self.0
+            .entry((target, Trail { crossings: 0, nearest: None, brought_by: None, ..trail }))
+            .or_insert_with(|| {
+                let distances = chart.distances(target, trail);
+                let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
+                Bearing { from_here: distances[here], from_gates }
+            })
     }
 }
 
@@ -198,6 +200,30 @@ impl Router {
     pub fn exit(&mut self, now: Instant, journey: Journey, trail: Trail) -> Option<Exit> {
         self.absorb(now);
         self.trees.exit(now, &self.topology, journey, Terms::Priced, trail)
+    }
+
+    /// An open way that leaves a county out.
+    pub fn exit_without(&mut self, now: Instant, journey: Journey, county: CountyCode) -> Option<Exit> {
+        self.exit(now, journey, Trail::NONE.with_dead_end(county)?).filter(|exit| exit.is_open)
+    }
+
+    /// The counties that a new bundle should pass before its target's.
+    pub fn counties_between(&mut self, now: Instant, journey: Journey) -> Vec<CountyCode> {
+        let between = self.exit(now, journey, Trail::NONE).and_then(|exit| {
+            let (chart, guest) = (self.graph().chart.as_ref()?, self.graph().plan.region.guest(exit.guest)?);
+            Some(chart.counties_between(
+                chart.district_of(guest.name)?,
+                chart.district_of(journey.target)?,
+                exit.trail,
+            ))
+        });
+        between.unwrap_or_default()
+    }
+
+    /// What each byte for a node abroad must spend on the air, whatever works. Faults beyond a border are not known.
+    pub fn least_airtime_abroad(&self, target: NodeId) -> Duration {
+        let chart = self.graph().chart.as_ref().filter(|_| target.is_abroad());
+        chart.and_then(|chart| chart.least_airtime(self.topology.me, target)).unwrap_or_default()
     }
 
     /// Whether there has been a sign that fiber is cut.

@@ -217,13 +217,12 @@ fn a_neighbour_hears_none_of_our_news_and_draws_none_of_our_mail_whatever_it_say
 
 #[test]
 fn a_neighbours_flood_leaves_our_own_mail_its_share_of_the_air_and_the_stores() {
-    // The flood may spend duty that we have yet to want, and ours goes first when that comes back.
+    // These may want more duty than the flood leaves, and go first when that comes back.
     write_through_a_flood(5, HOUR_S);
 }
 
 #[test]
-#[should_panic(expected = "Normal of")]
-fn known_issue_a_neighbours_flood_holds_up_no_text_of_ours_for_half_an_hour() {
+fn a_neighbours_flood_holds_up_no_text_of_ours_for_half_an_hour() {
     write_through_a_flood(2, HOUR_S / 2);
 }
 

@@ -1,0 +1,21 @@
+# A neighbour's share, and ways round one
+
+A model did this work. [docs/internals/counties.md](../docs/internals/counties.md) describes the result. The options that lost were ruled out by reasoning, and were not built.
+
+| problem | chosen | ruled out |
+| --- | --- | --- |
+| A flood spent a modem's duty before our texts were written | Mail that is due in over 30 minutes leaves a quarter of its lane's duty | Sending it as bulk much sooner, which would put an honest storm's texts behind every receipt. A hard half of the duty, which idles the radios |
+| A neighbour's large file held a hop for days | It gives way to other bulk, and the radio resumes it | Keeping it off the air, which makes a file expire that could have arrived |
+| A file that was too large for the air abroad was admitted | A sketch names the nodes with no link and its fastest channel, which gives a lower bound on airtime | Counting fiber as cut when ours is, which refuses photos that could go by IP |
+| One neighbour filled the part of a store that all share | A neighbour that holds little is exempt | Equal parts, which waste room while only one is busy |
+| A county between dropped mail | Repairs carry each such county in turn as a dead end. Receipts then go both ways | Diverting receipts on a trail's word, which a neighbour could forge |
+| Mail did not follow a resident into the other part of her county | Her proof goes round at the pace of a refresh, and her home sends spares | Sending the proof as news, which would slow a crowd's real news when its home has drowned |
+| A revocation ended all passes | A pass from her home's own key. A crowd of 200 then takes 23.1 s of air, against 23.2 s with no revocation | A secret sealed to each node in each plan, which grows with the region |
+
+## What failed
+
+I first let demoted emergencies ignore the limit on surplus. A flood of emergencies then held our text for 3,135 s.
+
+An app that has not heard of a treaty still gets no mail at that host. Her operator could sign a voucher for the host's plan to carry, but the first signer would need a third exchange of plans. That was not built.
+
+Of 150 fault seeds from 47,000,001, with the default kinds and `borders`, 149 passed. In 47,000,080 a message was shown, and its sender never had the receipt. That has not been traced.
