@@ -12,10 +12,24 @@ A model did this work. [docs/internals/counties.md](../docs/internals/counties.m
 | Mail did not follow a resident into the other part of her county | Her proof goes round at the pace of a refresh, and her home sends spares | Sending the proof as news, which would slow a crowd's real news when its home has drowned |
 | A revocation ended all passes | A pass from her home's own key. A crowd of 200 then takes 23.1 s of air, against 23.2 s with no revocation | A secret sealed to each node in each plan, which grows with the region |
 
+## What it costs
+
+Each figure is one run with three counties, seed 501 and `sx1262`, and every promise held. The changes were not measured apart, and the later build has other work in it too.
+
+| by radio, s | before | after |
+| --- | --- | --- |
+| `storm-long` on `mesh`, 250 nodes: texts' p50 and p99 | 4,656 and 11,627 | 4,738 and 11,396 |
+| The same: emergencies' p99 | 67 | 73 |
+| `storm` on `shore`, 250 nodes: texts' p50 and p90 | 257 and 664 | 257 and 655 |
+| The same: emergencies' p99 | 3.9 | 4.1 |
+| `evacuation` on `grid`, 750 nodes: `reach_normal_p99_s` | Not played | 414 |
+
+`storm` ends before its radios drain, with 4,431 messages unshown before and 4,420 after. The other two showed all.
+
 ## What failed
 
 I first let demoted emergencies ignore the limit on surplus. A flood of emergencies then held our text for 3,135 s.
 
 An app that has not heard of a treaty still gets no mail at that host. Her operator could sign a voucher for the host's plan to carry, but the first signer would need a third exchange of plans. That was not built.
 
-Of 150 fault seeds from 47,000,001, with the default kinds and `borders`, 149 passed. In 47,000,080 a message was shown, and its sender never had the receipt. That has not been traced.
+Of 150 fault seeds from 47,000,001, with the default kinds and `borders`, 149 passed. In 47,000,080 a message was shown, and its sender never had the receipt. It fails without these changes too, and has not been traced.
