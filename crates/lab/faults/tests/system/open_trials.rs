@@ -39,12 +39,6 @@ fn known_issue_the_lists_of_a_group_agree_after_a_trial() {
 }
 
 #[test]
-#[should_panic(expected = "left pending for too long")]
-fn known_issue_a_gap_is_settled_soon_after_its_expiry() {
-    play_open("99001680");
-}
-
-#[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_text_arrives_within_a_calm_day() {
     play_open("99001985");

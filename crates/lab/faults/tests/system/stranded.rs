@@ -113,6 +113,12 @@ fn a_restored_apps_first_text_after_a_restart_follows_its_last() {
     play_open("96002081");
 }
 
+/// The sender's clock is 90 s fast, and the nodes count none of a blackout of ten minutes.
+#[test]
+fn a_gap_is_overdue_on_time_behind_a_text_from_a_doubted_clock() {
+    play_open("99001680");
+}
+
 /// The restart loses half a second, and the next gateway's disk hangs.
 #[test]
 fn a_brief_restart_makes_no_text_overdue_early() {

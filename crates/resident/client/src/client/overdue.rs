@@ -79,13 +79,24 @@ impl<S: Storage> Client<S> {
         } else {
             (left_at(counted), OverdueBy::Age)
         };
-        let doubted = [self.wall(now), self.gateways_wall(now)].into_iter().filter(|_| unix.is_none());
-        let oldest =
-            doubted.map(|wall| date.age(Some(wall), counted)).filter(is_plausible).fold(dated, Ord::max);
+        let is_in_doubt = unix.is_none() || matches!(date, Written::Guessed(_));
+        let doubted = [self.wall(now), self.gateways_wall(now)].into_iter().filter(|_| is_in_doubt);
+        let oldest = doubted
+            .map(|wall| date.believed().age(Some(wall), counted))
+            .filter(is_plausible)
+            .fold(dated, Ord::max);
         Expiry::new(
             &self.readings(now),
             TimeLeft { most: left_at(Duration::ZERO), likely, least: left_at(oldest) },
         )
+    }
+
+    /// For a sender whose clock no gateway bears out. The nodes' age misses their outages, so with no date at all a gap
+    /// would stay pending for that much longer. The slower clock errs towards an early label, which gives nothing up.
+    pub(super) fn guess_date(&self, now: Instant, since_writing: Duration) -> Written {
+        let (device, gateways) = (self.wall(now), self.gateways_wall(now));
+        let slower = if gateways - device < LONGEST_OUTAGE { device.min(gateways) } else { gateways };
+        Written::guessed(Instant::ZERO + (slower - Instant::ZERO).saturating_sub(since_writing))
     }
 
     /// The time that wall clocks alone have told of is taken off the age of each saved message. Its record implies that.

@@ -67,7 +67,7 @@ impl<S: Storage> Client<S> {
             if matches!(form, Form::Known { .. }) { header.len() } else { 1 + stamp.encode().len() };
         self.stats.spend(Purpose::Session, session_bytes);
         self.stats.spend(Purpose::FirstContact, header.len() + plain.len() - session_bytes);
-        let written = self.date(now, &message, since_writing, stamp, &extras).encode();
+        let written = self.date(now, (number, &message), since_writing, stamp, &extras).encode();
         self.stats.spend(Purpose::Written, written.len());
         plain.extend(written);
         plain.extend(extras.encode(&mut self.stats));
@@ -215,13 +215,17 @@ impl<S: Storage> Client<S> {
     fn date(
         &self,
         now: Instant,
-        message: &Outgoing,
+        (number, message): (u32, &Outgoing),
         since_writing: Duration,
         stamp: Stamp,
         extras: &Extras,
     ) -> Written {
         // A date that is too early could put it above what was written before it.
-        let Some(unix) = self.true_time_at_most(now) else { return Written::Unknown };
+        let Some(unix) = self.true_time_at_most(now) else {
+            let earlier = self.outbox.among(message.handle, 0..=number - 1).next();
+            let may_reveal_gap = earlier.is_some() || extras.gap_expiry.is_some();
+            return if may_reveal_gap { self.guess_date(now, since_writing) } else { Written::Unknown };
+        };
         let written = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(since_writing);
         let begins_start = stamp.start.is_some_and(|(_, parent)| parent != Parent::Implied);
         let is_slow = message.class == Class::Normal

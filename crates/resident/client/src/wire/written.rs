@@ -15,6 +15,8 @@ const SLOTS: u8 = 240;
 const SLOT_S: u64 = 20 * 60;
 const WHOLE: u8 = 254;
 const UNKNOWN: u8 = 255;
+/// This bit of a message's whole date makes it a guess. No second before the year 2514 has it, and it costs no byte.
+const GUESSED: u64 = 1 << 34;
 /// The first bytes between those, and two more, count seconds over a round of 10.6 days.
 const SECONDS: u64 = ((WHOLE - SLOTS) as u64) << 16;
 /// One more byte counts rounds, over 2.3 or 7.4 years.
@@ -38,6 +40,8 @@ pub enum Written {
     Whole(u64),
     /// The sender's clock is in doubt.
     Unknown,
+    /// The same, with the Unix second that a clock read. It gives no age and no order, and can only label a gap.
+    Guessed(u64),
 }
 
 impl Written {
@@ -57,6 +61,15 @@ impl Written {
         Self::Whole(seconds(unix))
     }
 
+    pub fn guessed(wall: Instant) -> Self {
+        Self::Guessed(seconds(wall) % GUESSED)
+    }
+
+    /// As if a guess were right.
+    pub fn believed(self) -> Self {
+        if let Self::Guessed(second) = self { Self::Whole(second) } else { self }
+    }
+
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::new();
         match self {
@@ -67,17 +80,19 @@ impl Written {
             }
             Self::Whole(second) => put(&mut bytes, &(WHOLE, second)),
             Self::Unknown => bytes.push(UNKNOWN),
+            Self::Guessed(second) => put(&mut bytes, &(WHOLE, second | GUESSED)),
         }
         bytes
     }
 
     /// A message's, since version 5.
     pub fn take_with_round(bytes: &mut &[u8]) -> Result<Self, Discard> {
-        let mut written = Self::take(bytes)?;
-        if let Self::Slot(_, round) | Self::Second(_, round) = &mut written {
-            *round = Some(take(bytes)?);
-        }
-        Ok(written)
+        Ok(match Self::take(bytes)? {
+            Self::Slot(slot, _) => Self::Slot(slot, Some(take(bytes)?)),
+            Self::Second(second, _) => Self::Second(second, Some(take(bytes)?)),
+            Self::Whole(second) if second & GUESSED != 0 => Self::Guessed(second & !GUESSED),
+            other => other,
+        })
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
@@ -112,7 +127,7 @@ impl Written {
             Self::Slot(slot, round) => (slot.into(), round, SLOT_S, SLOTS.into(), SLOTS_AHEAD_S),
             Self::Second(second, round) => (u64::from(second), round, 1, SECONDS, SECONDS_AHEAD_S),
             Self::Whole(second) => return Some(second..second.checked_add(1)?),
-            Self::Unknown => return None,
+            Self::Unknown | Self::Guessed(_) => return None,
         };
         let (code, period, ahead_s) = match round {
             Some(round) => (u64::from(round) * period + code, ROUNDS * period, AHEAD_S),

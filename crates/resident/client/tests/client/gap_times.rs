@@ -106,6 +106,23 @@ fn a_gap_turns_missing_on_time_after_an_outage_of_two_days() {
     turns_missing_on_time_after(48 * HOUR);
 }
 
+#[test]
+fn a_gap_is_overdue_on_time_after_an_outage_though_its_senders_clock_is_in_doubt() {
+    for wrong_s in [90, -90, 86_400, -400 * 86_400] {
+        let mut world = World::on_devices(0);
+        world.wrong_s[A] = wrong_s;
+        world.restart(A);
+        let next = after_a_loss(&mut world);
+        world.wait(10 * HOUR);
+        assert!(world.hand(B, &Parcel { written: world.now, ..next }));
+        let overdue = Lateness::Overdue(OverdueBy::Date);
+        for (hours, lateness) in [(61, Lateness::InTime), (2, overdue), (8, overdue), (2, Lateness::Ended)] {
+            world.wait(hours * HOUR);
+            assert_eq!(world.lateness(B), lateness, "{wrong_s}");
+        }
+    }
+}
+
 /// B has confirmed a text, and has then gone back to before it.
 fn after_a_forgotten_text() -> World {
     let mut world = World::friends();
