@@ -1,37 +1,19 @@
 """An island's radio is out for under five minutes, in which an alert is issued. Once it is back texts cross at once, but the alert does not.
 Right: the alert comes within a minute of the first text. (Control: the island's node restarts as its radio comes back.)"""
 
-import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, send, take_plan
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region, sign
+from rig import BASE, CONTROL, finish, harbor, stop, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(gateway("hall", 0), tnc, gateway("isle", 1), tnc, channel("hall", "isle"))
 desk = resident("desk", "hall")
 harbor("region", "alerter", "cove.toml", "County", desk), sign()
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 resident("ana", "isle")
 node("hall")
 assert until(lambda: air.modems, 10)
@@ -47,7 +29,7 @@ time.sleep(280)
 assert not lines("ana", "alert", "list")
 is_out = False
 if CONTROL:
-    isle.terminate(), isle.wait(), node("isle")
+    stop(isle), node("isle")
 start = time.monotonic()
 assert send("ana", desk, "Is there any news?", "delivered", 60, "--emergency")
 text_s = time.monotonic() - start

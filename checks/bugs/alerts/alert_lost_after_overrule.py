@@ -6,9 +6,11 @@ import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
+from apps import app, lines, page, resident
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 KEPT = "sites/nodes/town/data/spare/region.plan"
 
 
@@ -26,8 +28,7 @@ harbor("region", "alerter", "cove.toml", "Maria", resident("maria", "town")), si
 harbor("region", "spare-key", "cove", "spare.key")
 shutil.copytree("cove/nodes", "sites/nodes"), shutil.copytree("cove", "backup")
 resident("operator", "town"), resident("ana", "town"), resident("thief", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 page("maria", 0), app("maria", "alert", "send", "Leave the lower town now")
 if not CONTROL:
     harbor("region", "revoke", "cove.toml", "Maria", "--alerter")

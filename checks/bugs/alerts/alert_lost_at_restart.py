@@ -1,14 +1,13 @@
 """The operator publishes a plan with a new alerter, who issues a warning at once. `alert send` exits 0, and the gateway then restarts.
 Right: it still has the warning. (Control: the warning comes 20 s after the plan.)"""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node_status, page, region, resident, sign, spawn, until
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident
+from nodes import node_status
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 region(gateway("hall", 0))
 shutil.copytree("cove/nodes/hall", "installed")
@@ -19,7 +18,7 @@ resident("ana", "hall")
 app("desk", "--region", "cove/region.plan", "publish")
 time.sleep(20 if CONTROL else 0)
 app("desk", "alert", "send", "Leave the lower town now")
-hall.kill(), hall.wait()
+kill(hall)
 spawn("hall", "node", "installed/node.toml")
 assert until(lambda: node_status(0), 10)
 page("ana", 0)

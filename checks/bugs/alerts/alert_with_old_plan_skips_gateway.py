@@ -2,31 +2,18 @@
 The alerter runs `alert send --near hall --km 3`, which exits with 0. People at the shelter are told "Not for your area", with no siren.
 Right: they are warned, or the command fails. (CONTROL: the alerter's app had that plan.)"""
 
-import os
-
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("hill", 1, x_km=20), link("hall", "hill"))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "hall")), sign()
-app("county", "--region", "cove/region.plan", "card")
+take_plan("county")
 open("cove.toml", "a").write("\n" + gateway("shelter", 2, x_km=1) + link("hall", "shelter"))
 harbor("region", "keys", "cove.toml", "cove"), sign()
-if os.environ.get("CONTROL"):
-    app("county", "--region", "cove/region.plan", "card")
+if CONTROL:
+    take_plan("county")
 resident("ana", "shelter")
 node("hall"), node("hill"), node("shelter")
 assert until(lambda: all(map(node_status, range(3))), 30)

@@ -1,30 +1,15 @@
 """An alerter's clock is a day fast for one alert, and is then put right. They cancel an earlier alert, and the command exits 0.
 No resident hears of the cancellation. Right: residents see it cancelled. (Control: the clock was never wrong.)"""
 
-import os
-import time
-
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from office import appoint_alerter
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+appoint_alerter("hall")
 resident("ana", "quay"), resident("ben", "hall")
 node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 10)
@@ -35,7 +20,7 @@ app(
     "alert",
     "send",
     "The school is open as a shelter",
-    env=wrong_clock("+0" if os.environ.get("CONTROL") else "+1d"),
+    env=wrong_clock("+0" if CONTROL else "+1d"),
 )
 page("desk", 2)
 

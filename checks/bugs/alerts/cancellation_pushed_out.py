@@ -1,16 +1,16 @@
 """A week-long alert is cancelled while an island is off. Sixteen short alerts come and expire. The island comes back, and never hears of the cancellation.
 Right: its residents do not see that alert as current. (Control: fifteen short alerts.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from office import appoint_alerter
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("hall", 0), gateway("isle", 1), link("hall", "isle"))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+appoint_alerter("hall")
 resident("ana", "isle"), resident("ben", "hall")
 _, isle = node("hall"), node("isle")
 assert until(lambda: node_status(0) and node_status(1), 10)
@@ -24,9 +24,9 @@ def state(who):
 
 assert until(lambda: state("ana") == state("ben") == ["current"], 30)  # Their apps are then closed.
 time.sleep(1)
-isle.terminate(), isle.wait()
+stop(isle)
 app("desk", "alert", "cancel", thread)
-for number in range(15 if os.environ.get("CONTROL") else 16):
+for number in range(15 if CONTROL else 16):
     app("desk", "alert", "send", f"Road {number} is closed for a moment", "--hours", 0.002)
     time.sleep(1.1)
     until(

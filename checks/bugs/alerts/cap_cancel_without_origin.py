@@ -4,10 +4,10 @@ Right: the south's warning stays in force, or the file is refused. (Control: the
 import os
 import time
 
-from office import at, box, headlines, placed_info
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
-
-CONTROL = os.environ.get("CONTROL")
+from apps import app, page
+from office import appoint_alerter, at, box, headlines, placed_info, start_shores
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 
 def cap(name, sent, kind, references, *infos):
@@ -30,13 +30,8 @@ def degrees(latitude):
 
 
 region(gateway("north", 0, **degrees(44.3)), gateway("south", 1, **degrees(44.0)), link("north", "south"))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north"), resident("sam", "south")
-node("north"), node("south")
-assert until(lambda: node_status(0) and node_status(1), 30)
+appoint_alerter("north")
+start_shores(within_s=30)
 page("nia", 1), page("sam", 2)
 north, south = box(44.2, 44.4), box(43.9, 44.1)
 assert cap("flood", -30, "Alert", [], placed_info("Be ready", "Both shores", box(43.9, 44.4))).returncode == 0

@@ -2,42 +2,15 @@
 unrelated one that an Update then extends to 45 minutes from now. Right: both warnings are in force 70 s later.
 (CONTROL: its clock is right.)"""
 
-import os
 import time
 
-from office import cap, info, sirens
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-    wrong_clock,
-)
+from apps import lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from office import NORTH, cap, info, sirens, two_shores
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+two_shores()
 resident("nia", "north")
 node("north"), node("south")
 assert until(lambda: node_status(0) and node_status(1), 10)

@@ -1,13 +1,14 @@
 """An alerter's laptop is five hours fast, and every other clock is right. While its gateway is off, it opens a CAP warning that has five hours and a minute left.
 The gateway is back at once. Right: the warning is in force 80 s later. Needs libfaketime. (CONTROL: the gateway is up as the file is opened.)"""
 
-import os
 import time
 
+from apps import lines
+from clocks import wrong_clock
 from office import cap, county, in_force, start_gateway, undrawn_info
-from rig import finish, gateway, lines, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish
 
-CONTROL = os.environ.get("CONTROL")
 FAST = wrong_clock("+5h")
 county("quay", gateway("quay", 0))
 if CONTROL:

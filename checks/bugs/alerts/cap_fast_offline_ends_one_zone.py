@@ -1,13 +1,14 @@
 """An alerter's laptop is five hours fast, and every other clock is right. It issues a CAP warning for two shores. While its gateway restarts, it opens an Update
 that gives the north three more hours and the south eight. Right: the north stays warned, by the old words or the new. Needs libfaketime. (CONTROL: the gateway stays up.)"""
 
-import os
 import time
 
+from apps import lines
+from clocks import wrong_clock
 from office import cap, county, in_force, info, start_gateway
-from rig import finish, gateway, lines, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 FAST = wrong_clock("+5h")
 NORTH = "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1"
 SOUTH = "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1"
@@ -28,7 +29,7 @@ north = start_gateway("north")
 assert issue("first", "Alert", -10, [], "Flood watch").returncode == 0
 assert until(lambda: in_force("nia"), 30)
 if not CONTROL:
-    north.terminate(), north.wait()
+    stop(north)
 done = issue("second", "Update", -5, [("first", -10)], "Leave now")
 if not CONTROL:
     start_gateway("north")

@@ -1,12 +1,13 @@
 """A file says "Leave now" for 45 minutes, and "You may return" from then on. It is opened on a laptop that is an hour fast, while its gateway is off. The gateway is back
 at once, the clock is put right, and the file is opened again. Right: Nia is told to leave. Needs libfaketime. (CONTROL: the laptop's clock is right.)"""
 
-import os
-
+from apps import lines
+from clocks import wrong_clock
 from office import at, cap, county, in_force, placed_info, start_gateway
-from rig import finish, gateway, lines, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish
 
-CLOCK = wrong_clock("+0" if os.environ.get("CONTROL") else "+1h")
+CLOCK = wrong_clock("+0" if CONTROL else "+1h")
 county("quay", gateway("quay", 0))
 blocks = [
     placed_info("Leave now", "Shore", "", 45),

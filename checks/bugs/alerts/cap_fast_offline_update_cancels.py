@@ -1,13 +1,15 @@
 """An alerter's laptop is five hours fast, and every other clock is right. It issues a CAP warning. While its gateway restarts, it opens an Update that has three hours left.
 Right: the resident stays warned, by the old words or the new. Needs libfaketime. (CONTROL: the gateway stays up.)"""
 
-import os
 import time
 
+from apps import lines
+from clocks import wrong_clock
+from nodes import node_status
 from office import cap, county, undrawn_info
-from rig import finish, gateway, lines, node_status, spawn, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, spawn, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 CLOCK = wrong_clock("+0")
 
 
@@ -36,7 +38,7 @@ def issue(name, kind, sent, *references):
 assert issue("first", "Alert", -10).returncode == 0
 assert alerts("nia", "+0")[0][1] == "current"
 if not CONTROL:
-    quay.terminate(), quay.wait()
+    stop(quay)
 done = issue("second", "Update", -5, ("first", -10))
 if not CONTROL:
     start_gateway("+0")

@@ -1,31 +1,15 @@
 """One laptop is the operator's and the alerter's, and its clock is five hours fast. It signs the plan, and opens a tsunami warning that was sent a minute
 ago and has three hours to run. Both gateways' clocks are right. Right: the resident is warned. Needs libfaketime. (Control: the plan is signed by a right clock.)"""
 
-import os
 import time
 
-from office import cap, in_force, info
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from office import NORTH, cap, in_force, info
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
 FAST = wrong_clock("+5h")
 region(
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),

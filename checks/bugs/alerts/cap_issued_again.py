@@ -1,15 +1,17 @@
 """A script gives the alerter's app each file of a CAP feed, again and again, as no file is issued twice. One has no `expires`, which CAP
 allows. Two days after it was issued it sounds the siren again as a new alert. Needs libfaketime. (CONTROL: 30 hours pass, and not 50.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, spawn, until, wrong_clock
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 region(gateway("hall", 0))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("county", "--region", "cove/region.plan", "card"), resident("ana", "hall")
 open("alert.xml", "w").write(
     '<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>dam-1</identifier><sender>office@example.org</sender>'
@@ -19,8 +21,8 @@ open("alert.xml", "w").write(
 hall = node("hall")
 [first] = lines("county", "alert", "cap", "alert.xml")
 assert lines("ana", "alert", "list")
-hall.kill(), hall.wait()
-env = wrong_clock("+30h" if os.environ.get("CONTROL") else "+50h")
+kill(hall)
+env = wrong_clock("+30h" if CONTROL else "+50h")
 (
     spawn("hall", "node", "cove/nodes/hall/node.toml", env=env),
     page("county", 0, env=env),

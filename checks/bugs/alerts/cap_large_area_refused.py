@@ -1,13 +1,16 @@
 """A region has 150 gateways, of which one runs. A hurricane warning's polygon covers them all.
 Right: the resident is warned. (CONTROL: the polygon covers the first row of ten.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import start_node
+from office import appoint_alerter
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 COUNT = 150
-NORTH = 44.01 if os.environ.get("CONTROL") else 45.0
+NORTH = 44.01 if CONTROL else 45.0
 
 
 def at(minutes):
@@ -20,13 +23,9 @@ def site(number):
 
 
 region(*map(site, range(COUNT)), *(link(f"g{number}", f"g{number + 1}") for number in range(COUNT - 1)))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "g0"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+appoint_alerter("g0")
 resident("nia", "g0")
-node("g0")
-assert until(lambda: node_status(0), 60)
+start_node("g0", 0, within_s=60)
 page("nia", 1)
 open("alert.xml", "w").write(
     '<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>storm-1</identifier><sender>office@example.org</sender>'

@@ -1,13 +1,16 @@
 """A file has a watch for the next hour, and a warning that takes effect in 30 hours. The alerter issues it, and again then, as the command says to.
 Right: the warning goes. Every clock is stepped together, and needs libfaketime. (CONTROL: it takes effect in 20 hours.)"""
 
-import os
 import time
 
+from apps import app, lines, page
+from clocks import wrong_clock
+from nodes import node_status
 from office import at, cap, county, placed_info
-from rig import app, finish, gateway, lines, node_status, page, spawn, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, spawn, stop, until
 
-HOURS = 20 if os.environ.get("CONTROL") else 30
+HOURS = 20 if CONTROL else 30
 CLOCK = wrong_clock("+0")
 county("quay", gateway("quay", 0))
 quay = spawn("quay", "node", "cove/nodes/quay/node.toml", env=CLOCK)
@@ -22,7 +25,7 @@ assert first.returncode == 0 and "issue it again then" in first.stderr, first.st
 desk = page("desk", 0, env=CLOCK)
 time.sleep(65)
 app("desk", "alert", "send", "--test", "A drill", env=CLOCK)
-desk.terminate(), desk.wait()
+stop(desk)
 wrong_clock(f"+{HOURS}h")
 done = cap("first", -1, "Alert", [], *blocks, env=CLOCK)
 time.sleep(2)

@@ -1,13 +1,14 @@
 """An alerter's laptop is five hours slow, and its gateway is restarting. It opens a CAP file that expired an hour ago, and the alert goes once the gateway
 is back. Every other clock is right. Right: no resident has it in force. Needs libfaketime. (CONTROL: the gateway is up as the file is opened.)"""
 
-import os
 import time
 
+from apps import lines, page
+from clocks import wrong_clock
 from office import cap, county, start_gateway, undrawn_info
-from rig import finish, gateway, lines, page, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 SLOW = wrong_clock("-5h")
 county("quay", gateway("quay", 0), env=SLOW)
 page("desk", 0, env=SLOW), page("nia", 1)

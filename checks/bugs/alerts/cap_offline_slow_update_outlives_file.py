@@ -1,13 +1,14 @@
 """An alerter's laptop is five hours slow, and every other clock is right. It issues a CAP warning. While its gateway restarts, it opens an Update that ends in an hour.
 Right: the resident's alert ends in an hour. Needs libfaketime. (CONTROL: the gateway stays up.)"""
 
-import os
 import time
 
+from apps import lines, page
+from clocks import wrong_clock
 from office import cap, county, start_gateway, undrawn_info
-from rig import finish, gateway, lines, page, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 SLOW = wrong_clock("-5h")
 
 
@@ -26,8 +27,8 @@ quay = start_gateway("quay", "desk", "nia")
 assert issue("first", "Alert", -10, 180).returncode == 0
 assert until(lambda: hours_left("first"), 30)
 if not CONTROL:
-    quay.terminate(), quay.wait()
-    page_of_desk.terminate(), page_of_desk.wait()
+    stop(quay)
+    stop(page_of_desk)
     page("desk", 2, env=SLOW)
 issue("second", "Update", -5, 60, ("first", -10))
 if not CONTROL:

@@ -1,12 +1,11 @@
 """Every clock is right. A file says "Stay indoors" until an hour ago, and "Leave now" from then on. The alerter opens it while the gateway is off, which is back at once.
 Right: the command asks for the time, and once it has that, residents are told only to leave. (CONTROL: the gateway is up as the file is opened.)"""
 
-import os
-
+from apps import lines
 from office import at, cap, county, in_force, placed_info, start_gateway
-from rig import finish, gateway, lines, until
+from regions import gateway
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 county("quay", gateway("quay", 0))
 if CONTROL:
     start_gateway("quay")

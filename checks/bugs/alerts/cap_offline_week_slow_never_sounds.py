@@ -2,13 +2,14 @@
 must not be sent again. The gateway comes back. Every other clock is right. Right: the resident has the warning in force. Needs libfaketime.
 (CONTROL: the gateway is up as the file is opened.)"""
 
-import os
 import time
 
+from apps import lines, page
+from clocks import wrong_clock
 from office import cap, county, start_gateway, undrawn_info
-from rig import finish, gateway, lines, page, until, wrong_clock
+from regions import gateway
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 SLOW = wrong_clock("-8d")
 
 

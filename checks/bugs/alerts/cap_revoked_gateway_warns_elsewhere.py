@@ -1,18 +1,13 @@
 """One file tells the north shore to stay indoors, and the south shore to leave. The south's gateway is flooded, and revoked. The office then
 cancels the north's part. Right: the isle, which no file has drawn, is not warned. (Control: the gateway is not revoked.)"""
 
-import os
 import time
 
-from office import cap, in_force, info
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from office import NORTH, SOUTH, appoint_alerter, cap, in_force, info
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
@@ -21,10 +16,7 @@ region(
     link("north", "south"),
     link("north", "isle"),
 )
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+appoint_alerter("north")
 resident("nia", "north"), resident("ida", "isle")
 node("north"), node("isle")
 assert until(lambda: node_status(0) and node_status(2), 60)
@@ -34,8 +26,7 @@ north, south = info("Stay indoors", NORTH), info("Leave now", SOUTH)
 assert cap("gale-1", -30, "Alert", [], north, south).returncode == 0
 assert until(lambda: in_force("nia"), 30) and not in_force("ida")
 CONTROL or harbor("region", "revoke", "cove.toml", "south")
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("desk", "--region", "cove/region.plan", "publish")
 time.sleep(18)
 done = cap("gale-2", -1, "Cancel", [("gale-1", -30)], north)

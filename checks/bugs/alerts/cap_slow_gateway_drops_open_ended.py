@@ -1,44 +1,16 @@
 """The alerter's gateway is three days slow. She issues a notice that was sent 25 hours ago and has no `expires`, which lasts 24 hours
 from its issue. Right: it is in force for Sam, whose clock and gateway are right. Needs libfaketime. (Control: no clock is slow.)"""
 
-import os
 import re
 import time
 
-from office import cap, in_force, info
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from office import SOUTH, cap, in_force, info, two_shores
+from rig import CONTROL, finish, spawn, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+two_shores()
 resident("nia", "north"), resident("sam", "south")
 (
     spawn("north", "node", "cove/nodes/north/node.toml", env=wrong_clock("+0" if CONTROL else "-3d")),

@@ -1,43 +1,15 @@
 """A gateway has come back from a power cut with its clock three days slow. The alerter, whose clock is right, opens a tsunami warning
 that expired 30 hours ago. Right: nobody is warned, as the command says. Needs libfaketime. (Control: the gateway's clock is right.)"""
 
-import os
 import time
 
-from office import cap, in_force, info
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from office import NORTH, cap, in_force, info, two_shores
+from rig import CONTROL, finish, spawn, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+two_shores()
 resident("nia", "north"), resident("sam", "south")
 (
     spawn("north", "node", "cove/nodes/north/node.toml", env=wrong_clock("+0" if CONTROL else "-3d")),

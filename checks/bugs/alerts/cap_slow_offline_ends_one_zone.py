@@ -1,14 +1,16 @@
 """An alerter's laptop is ten minutes slow, and every other clock is right. While its gateway is off, it opens an Update that keeps the north's warning and raises the south's.
 The south's block is effective from the file's `sent`. The gateway is back at once. Right: the south is still warned. Needs libfaketime. (CONTROL: the laptop's clock is right.)"""
 
-import os
-
+from apps import lines, resident
+from clocks import wrong_clock
+from nodes import node
 from office import at, cap, county, in_force, info, start_gateway
-from rig import finish, gateway, lines, link, node, resident, until, wrong_clock
+from regions import gateway, link
+from rig import CONTROL, finish, stop, until
 
 NORTH = "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1"
 SOUTH = "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1"
-SLOW = wrong_clock("+0" if os.environ.get("CONTROL") else "-10m")
+SLOW = wrong_clock("+0" if CONTROL else "-10m")
 
 
 def since(minutes: int) -> str:
@@ -27,7 +29,7 @@ watch = [info("Flood watch", zone, more=since(-60)) for zone in (NORTH, SOUTH)]
 assert cap("first", -60, "Alert", [], *watch, env=SLOW).returncode == 0
 assert until(lambda: in_force("sam"), 30)
 for child in gateways:
-    child.terminate(), child.wait()
+    stop(child)
 done = cap(
     "second", -1, "Update", [("first", -60)], watch[0], info("Leave now", SOUTH, more=since(-1)), env=SLOW
 )

@@ -1,27 +1,14 @@
 """Two separate warnings have the same stock text for phones and no expiry. Their polygons differ, and both hold the north gateway. They are issued one after the other.
 The first is then cancelled, and the second must stay in force. In the control, their texts differ."""
 
-import os
 import time
 
-from office import box, cap, headlines, placed_info
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
+from apps import page
+from office import box, cap, headlines, placed_info, start_shores, two_shores
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north"), resident("sam", "south")
-node("north"), node("south")
-assert until(lambda: node_status(0) and node_status(1), 30)
+two_shores()
+start_shores(within_s=30)
 page("nia", 1), page("sam", 2)
 for n, area in enumerate([box(44.2, 44.4), box(44.25, 44.6)]):
     text = f"<parameter><valueName>CMAMlongtext</valueName><value>Flash flood. Move to high ground{n if CONTROL else ''}</value></parameter>"

@@ -1,18 +1,13 @@
 """Sam's home is the south, which is warned, and he has fled north. The south's gateway is flooded, and revoked. The office then sends an Update
 with the same outline. Right: Sam is not told that the warning is cancelled. (Control: the gateway is not revoked.)"""
 
-import os
 import time
 
-from office import cap, in_force, info
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from office import SOUTH, appoint_alerter, cap, in_force, info
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
@@ -21,10 +16,7 @@ region(
     link("north", "south"),
     link("north", "isle"),
 )
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+appoint_alerter("north")
 resident("nia", "north"), resident("sam", "south")
 node("north"), node("isle")
 assert until(lambda: node_status(0) and node_status(2), 60)
@@ -32,8 +24,7 @@ page("desk", 0), page("sam", 1)
 assert cap("gale-1", -30, "Alert", [], info("Leave now", SOUTH)).returncode == 0
 assert until(lambda: in_force("sam"), 60)
 CONTROL or harbor("region", "revoke", "cove.toml", "south")
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("desk", "--region", "cove/region.plan", "publish")
 time.sleep(18)
 assert in_force("sam")

@@ -2,13 +2,14 @@
 It says "this message has been issued already" and exits with 0, but residents keep the old text. Each of the command's syncs is
 tried as the moment of the kill, with a new Update. Needs strace. (CONTROL: each is a new Alert.)"""
 
-import os
 import subprocess
 import time
 
-from rig import HARBOR, app, finish, gateway, harbor, lines, node, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node
+from regions import gateway, region, sign
+from rig import CONTROL, HARBOR, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL")
 SENT = time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime())
 
 
@@ -23,8 +24,7 @@ def write(number, kind):
 
 region(gateway("hall", 0))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("county", "--region", "cove/region.plan", "card"), resident("ana", "hall")
 node("hall"), page("ana", 0)
 write(0, "Alert"), app("county", "alert", "cap", "alert.xml")

@@ -1,27 +1,12 @@
 """A warning tells both shores to leave. Its Update has a block for each shore, and still tells both to leave. Nobody may be told that the warning is cancelled.
 In the control, the Update has one block, as the warning had."""
 
-import os
-import time
+from apps import lines, page
+from office import box, cap, headlines, placed_info, start_shores, two_shores
+from rig import CONTROL, finish, until
 
-from office import box, cap, headlines, placed_info
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-CONTROL = os.environ.get("CONTROL")
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north"), resident("sam", "south")
-node("north"), node("south")
-assert until(lambda: node_status(0) and node_status(1), 30)
+two_shores()
+start_shores(within_s=30)
 page("nia", 1), page("sam", 2)
 assert cap("tide-1", -30, "Alert", [], placed_info("Leave now", "The coast", box(43.9, 44.4))).returncode == 0
 assert until(lambda: headlines("nia") and headlines("sam"), 30)

@@ -1,16 +1,16 @@
 """One alerter issues "Evacuate now" from a CAP file. Another opens its Update, "Do not leave", and later the Cancel of both.
 Right: each takes effect. (CONTROL: the first alerter opens all three.)"""
 
-import os
-
+from apps import resident, take_plan
 from office import cap, county, headlines, start_gateway, undrawn_info
-from rig import app, finish, gateway, harbor, resident, sign
+from regions import gateway, sign
+from rig import CONTROL, finish, harbor
 
-SECOND = "desk" if os.environ.get("CONTROL") else "dev"
+SECOND = "desk" if CONTROL else "dev"
 county("quay", gateway("quay", 0))
 harbor("region", "alerter", "cove.toml", "Dev", resident("dev", "quay"))
 sign()
-app("dev", "--region", "cove/region.plan", "card")
+take_plan("dev")
 start_gateway("quay")
 cap("first", -30, "Alert", [], undrawn_info("Evacuate now", 180))
 assert headlines("nia") == ["Evacuate now"]

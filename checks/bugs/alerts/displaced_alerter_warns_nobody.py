@@ -1,28 +1,27 @@
 """The county tries its backup on a spare laptop, and turns that off again. The usual laptop has stepped back, and a script later issues a warning from it.
 Right: residents get it, as sending takes the identity back, or else the command says why they won't. (CONTROL: the spare never connects.)"""
 
-import os
-import time
-
+from apps import app, lines, resident
 from desks import attach
-from rig import app, finish, gateway, harbor, lines, node, region, resident, until
+from nodes import node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
 PASSPHRASE = "four words at least\n"
 
 region(gateway("hall", 0))
 harbor("region", "alerter", "cove.toml", "county", resident("county", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 node("hall"), resident("ana", "hall"), attach("ana", 0)
 usual = attach("county", 1)
 assert until(lambda: lines("county", "status")[0]["me"]["is_alerter"], 20)
 app("county", "backup", "backup", input=PASSPHRASE)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("spare", "restore", "backup", input=PASSPHRASE)
     spare = attach("spare", 2)
     assert until(lambda: lines("county", "status")[0]["network"]["pace"] == "displaced", 30)
-    spare.terminate(), spare.wait()
-usual.terminate(), usual.wait()
+    stop(spare)
+stop(usual)
 sent = app("county", "alert", "send", "Leave the lower town now", must=False)
 app("county", "status", must=False)
 has_alert = until(lambda: lines("ana", "alert", "list"), 20)

@@ -2,39 +2,18 @@
 A text, an alert that lasts two days and a new plan are saved at the quay. All must cross within three rounds. The nodes' clocks jump between calls.
 Needs libfaketime. (CONTROL: the calls are 40 minutes apart.)"""
 
-import os
 import time
 
+from apps import app, lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node_status
+from office import appoint_alerter
+from regions import gateway, link, region
 from relay import SlowRelay
-from rig import (
-    BASE,
-    CHILDREN,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from rig import BASE, CHILDREN, CONTROL, finish, harbor, spawn, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
-(
-    time.sleep(1),
-    harbor("region", "sign", "cove.toml", "cove"),
-    app("desk", "--region", "cove/region.plan", "card"),
-)
+appoint_alerter("quay")
 ben = resident("ben", "isle")
 relay = SlowRelay(BASE + 14)
 relay.stand_in("quay", "isle")

@@ -1,37 +1,17 @@
 """Another make of bundle node stands in the link to a gateway, and texts cross it. An alert and a published plan must cross it too.
 (CONTROL: the two gateways dial each other.)"""
 
-import os
 import time
 
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from office import appoint_alerter
+from regions import gateway, link, region
 from relay import Relay
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from rig import BASE, CONTROL, finish, harbor, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
-(
-    time.sleep(1),
-    harbor("region", "sign", "cove.toml", "cove"),
-    app("desk", "--region", "cove/region.plan", "card"),
-)
+appoint_alerter("quay")
 ben = resident("ben", "isle")
 if not CONTROL:
     Relay(BASE + 14).stand_in("quay", "isle")

@@ -1,31 +1,16 @@
 """The clocks of an alerter and of their gateway are both two hours slow. An alert that lasts one hour must be in force for a resident at the next
 gateway, whose clocks are right. Needs libfaketime. (CONTROL: all clocks are right.)"""
 
-import os
-import time
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, spawn, until
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
-
-slow = wrong_clock("+0" if os.environ.get("CONTROL") else "-2h")
+slow = wrong_clock("+0" if CONTROL else "-2h")
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 harbor("region", "alerter", "cove.toml", "County", resident("desk", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("desk", "--region", "cove/region.plan", "card"), resident("ana", "quay")
 spawn("hall", "node", "cove/nodes/hall/node.toml", env=slow), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 20)

@@ -7,27 +7,16 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    TMP,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send, take_plan
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, harbor, until
 
 region(gateway("quay", 0))
 desk = resident("desk", "quay")
 harbor("region", "alerter", "cove.toml", "County", desk)
 time.sleep(1.1), harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 ana = resident("ana", "quay")
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 
@@ -37,13 +26,12 @@ def mount():
     atexit.register(subprocess.run, ["umount", "-l", data])
 
 
-if os.environ.get("CONTROL"):
+if CONTROL:
     mount()
-node("quay")
-assert until(lambda: node_status(0), 30)
+start_node("quay", 0, within_s=30)
 app("desk", "alert", "send", "Leave the lower town now")
 assert send("desk", ana, "The road is open", "saved")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     mount()
 time.sleep(10), page("ana", 0)
 assert until(lambda: any(m["text"] for m in lines("ana", "list", desk)), 60)

@@ -1,17 +1,19 @@
 """A region's file gives its gateways no places, which it needn't. An alert is sent `--near north`, which should "warn only those at
 this node". Right: the south has no siren. (CONTROL: the gateways have places.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, region, resident, until
+from apps import app, lines, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-place = {} if os.environ.get("CONTROL") else {"x_km": None}
+place = {} if CONTROL else {"x_km": None}
 region(gateway("north", 0, **place), gateway("south", 1, **place), link("north", "south"))
 harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
 time.sleep(1.1)
 signed = harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 resident("sam", "south"), node("north"), node("south")
 assert until(lambda: node_status(0) and node_status(1), 30)
 done = app("desk", "alert", "send", "Leave your homes now", "--near", "north")

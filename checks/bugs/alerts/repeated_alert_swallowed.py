@@ -2,11 +2,14 @@
 has expired, the same warning again. In the control, the clock was right all along.
 Needs libfaketime, unshare and ip."""
 
-import os
 import time
 
 import isolated  # noqa: F401
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, until, wrong_clock
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("quay", 0))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "quay"))
@@ -21,7 +24,7 @@ app(
     "--hours",
     0.002,
     "Drill",
-    env=wrong_clock("+0" if os.environ.get("CONTROL") else "+1d"),
+    env=wrong_clock("+0" if CONTROL else "+1d"),
 )
 page("county", 1)
 

@@ -1,31 +1,16 @@
 """An alerter's backup has the first, short version of an alert, which they later extended. They restore it, and cancel the alert. The command exits 0, and nobody hears of it.
 Right: residents see it cancelled, or the command fails. (Control: the backup is from after the update.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 harbor("region", "alerter", "cove.toml", "County", resident("desk", "hall")), sign()
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 resident("ana", "quay")
 node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 10)

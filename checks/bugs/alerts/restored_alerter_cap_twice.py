@@ -1,28 +1,15 @@
 """An alerter is restored from a backup that is older than a CAP warning. The feed is read again: that warning, and then its Cancel.
 Residents must have the warning once, and none after a Cancel that exits with 0. In the control, the backup is from after the warning."""
 
-import os
 import shutil
 import time
 
-from office import box, cap, headlines, placed_info
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
+from apps import app, page
+from office import box, cap, headlines, placed_info, start_shores, two_shores
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north"), resident("sam", "south")
-node("north"), node("south")
-assert until(lambda: node_status(0) and node_status(1), 30)
+two_shores()
+start_shores(within_s=30)
 page("nia", 1), page("sam", 2)
 
 

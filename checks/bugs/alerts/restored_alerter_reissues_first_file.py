@@ -5,28 +5,12 @@ from before all three. Her script opens the first file again. Right: it is not i
 import os
 import time
 
-from office import cap, in_force, info
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page
+from office import SOUTH, cap, in_force, info, start_shores, two_shores
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north"), resident("sam", "south")
-node("north"), node("south")
-assert until(lambda: node_status(0) and node_status(1), 60)
+two_shores()
+start_shores(within_s=60)
 page("sam", 1)
 
 

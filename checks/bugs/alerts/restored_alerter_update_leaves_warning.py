@@ -1,29 +1,14 @@
 """An alerter makes a backup, issues a CAP warning, loses the laptop and restores the backup. She then opens the office's Update, which refers
 to that warning. Right: the old words end, or the command says that they stay in force. (CONTROL: the backup is made after the warning.)"""
 
-import os
 import shutil
-import time
 
-from office import cap, info, sirens
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from office import NORTH, cap, info, sirens, two_shores
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
-NORTH, SOUTH = (
-    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
-    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
-)
-
-
-region(
-    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
-    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
-    link("north", "south"),
-)
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+two_shores()
 resident("nia", "north")
 node("north"), node("south")
 assert until(lambda: node_status(0) and node_status(1), 10)

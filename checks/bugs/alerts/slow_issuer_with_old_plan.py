@@ -1,25 +1,13 @@
 """As issuer_and_gateway_slow, but the plan is older than the slow clocks read, so only the next gateway's clock shows that they are slow.
 Needs libfaketime. (CONTROL: those clocks are right.)"""
 
-import os
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway, link
+from rig import CONTROL, finish, harbor, spawn, until
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
-
-slow = wrong_clock("+0" if os.environ.get("CONTROL") else "-2h")
+slow = wrong_clock("+0" if CONTROL else "-2h")
 yesterday = wrong_clock("-1d")
 open("cove.toml", "w").write(
     'name = "cove"\n' + gateway("hall", 0) + gateway("quay", 1) + link("hall", "quay")

@@ -1,11 +1,12 @@
 """An alerter's laptop is five hours slow, and every other clock is right. It issues an alert. Two hours later, while its gateway restarts, it updates that for one hour.
 Right: the resident has the update in force. Needs libfaketime. (CONTROL: the gateway is up as it is updated.)"""
 
-import os
+from apps import app, lines, resident, take_plan
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway
+from rig import CONTROL, finish, harbor, spawn, stop, until
 
-from rig import app, finish, gateway, harbor, lines, node_status, resident, spawn, until, wrong_clock
-
-CONTROL = os.environ.get("CONTROL")
 CLOCK = wrong_clock("+0")
 
 
@@ -29,12 +30,12 @@ harbor("region", "keys", "cove.toml", "cove")
 harbor("region", "sign", "cove.toml", "cove", env=clock("-3d"))
 harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
 harbor("region", "sign", "cove.toml", "cove", env=clock("-2d"))
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 resident("nia", "quay")
 quay = start_gateway("+0")
 [first] = lines("desk", "alert", "send", "Stay indoors", env=clock("-5h"))
 assert alerts("nia", "+0") == [("Stay indoors", "current")]
-quay.terminate(), quay.wait()
+stop(quay)
 if CONTROL:
     start_gateway("+2h")
 update = "alert", "send", "Leave now", "--hours", 1, "--update", first["thread"]

@@ -6,18 +6,20 @@ import glob
 import os
 
 import isolated  # noqa: F401
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "town"))
 harbor("region", "sign", "cove.toml", "cove")
 app("county", "--region", "cove/region.plan", "card"), resident("ana", "isle")
-town = node("town")
-assert until(lambda: node_status(0), 10)
+town = start_node("town", 0, within_s=10)
 app("county", "alert", "send", "Leave the island now")
 os.mkdir("stick")
 harbor("export", "cove/nodes/town/node.toml", "stick", "--to", "isle")
-town.kill(), town.wait()
+kill(town)
 
 
 def skip_field(data, at):
@@ -32,11 +34,10 @@ length, at = skip_field(
     data, skip_field(data, 8 + 1 + 6)[1]
 )  # past the mark, the count, and the plan's id and age
 age_at = at + length + 6
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     open(path, "wb").write(data[:age_at] + b"\xff\xff\x7f" + data[skip_field(data, age_at)[1] :])
 
-node("isle")
-assert until(lambda: node_status(1), 10)
+start_node("isle", 1, within_s=10)
 code = harbor("import", "cove/nodes/isle/node.toml", "stick", must=False).returncode
 node("town"), page("ana", 0), page("county", 1)
 assert until(lambda: node_status(1)["node"]["links"][0]["up"], 20)

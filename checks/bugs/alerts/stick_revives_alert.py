@@ -4,28 +4,15 @@ After that a stick is written, and imported on an island. Its residents must get
 import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node_status, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "town"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("county", "--region", "cove/region.plan", "card"), resident("ana", "isle"), resident("tom", "town")
 town = spawn("town", "node", "cove/nodes/town/node.toml", env=wrong_clock("+0" if CONTROL else "+1d"))
 assert until(lambda: node_status(0), 30)
@@ -44,9 +31,8 @@ time.sleep(5)
 os.mkdir("stick")
 harbor("export", "cove/nodes/town/node.toml", "stick", "--to", "isle")
 for child in town, *pages:
-    child.kill(), child.wait()
-node("isle")
-assert until(lambda: node_status(1), 30)
+    kill(child)
+start_node("isle", 1, within_s=30)
 page("ana", 1)
 harbor("import", "cove/nodes/isle/node.toml", "stick")
 time.sleep(3)

@@ -1,23 +1,24 @@
 """One alerter issues "Evacuate now" and "Boil water". Another cancels the first, updates the second, and goes home. The gateway loses its disk, and the first
 alerter's app attaches again. Right: residents have only the update. (CONTROL: the first alerter does all of it.)"""
 
-import os
 import shutil
 
+from apps import app, lines, resident, take_plan
 from office import county, in_force, start_gateway
-from rig import app, finish, gateway, harbor, lines, resident, sign, until
+from regions import gateway, sign
+from rig import CONTROL, finish, harbor, stop, until
 
-SECOND = "desk" if os.environ.get("CONTROL") else "dev"
+SECOND = "desk" if CONTROL else "dev"
 county("quay", gateway("quay", 0))
 harbor("region", "alerter", "cove.toml", "Dev", resident("dev", "quay"))
 sign()
-app("dev", "--region", "cove/region.plan", "card")
+take_plan("dev")
 quay = start_gateway("quay")
 leave, boil = (str(lines("desk", "alert", "send", it)[0]["thread"]) for it in ("Evacuate now", "Boil water"))
 app(SECOND, "alert", "cancel", leave)
 app(SECOND, "alert", "send", "Drink no tap water", "--update", boil)
 lines("desk", "alert", "list")
-quay.terminate(), quay.wait()
+stop(quay)
 shutil.rmtree("cove/nodes/quay/data")
 start_gateway("quay")
 texts = until(lambda: lines("desk", "alert", "list") and in_force("nia"), 30)

@@ -2,19 +2,13 @@
 Someone at Hall then comes back, clicks the page and goes on using it.
 Right: Olga, who has the call, gets the address, and Ana is told that it is taken. (Control: nobody comes back at Hall.) Needs chromium."""
 
-import os
 import time
 
+from apps import app, lines
+from browser import Browser
 from desks import attach, start_desks
-from rig import (
-    Browser,
-    app,
-    finish,
-    lines,
-    until,
-)
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 FIRST, ADDRESS = "My father has collapsed", "We are at 12 Elm St"
 
 

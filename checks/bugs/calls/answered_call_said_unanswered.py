@@ -2,29 +2,17 @@
 reads "Nobody reached. No desk answered in three days", with no reply. Right: the app says nothing that it can't know, or what happened.
 The gateway runs all along, and both of its clocks jump. Needs libfaketime. (CONTROL: two days pass.)"""
 
-import os
 import time
 
-from rig import (
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident, send
+from browser import Browser
+from clocks import wrong_clock
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("maria", "--region", "cove/region.plan", "card"), resident("ana", "hall")
 env = wrong_clock("+0")
 spawn("hall", "node", "cove/nodes/hall/node.toml", env={**env, "FAKETIME_DONT_FAKE_MONOTONIC": "0"})
@@ -33,8 +21,8 @@ desk = page("maria", 0)
 [theirs] = until(lambda: lines("maria", "calls"), 30)
 app("maria", "mark", "taken", theirs["id"]), app("maria", "mark", "closed", theirs["id"])
 assert send("maria", theirs["contact"], "Go to the school", "saved")
-desk.kill(), desk.wait()
-wrong_clock("+2d" if os.environ.get("CONTROL") else "+4d")
+kill(desk)
+wrong_clock("+2d" if CONTROL else "+4d")
 time.sleep(15)
 page("ana", 1, env=env)
 browser = Browser("ana")

@@ -1,33 +1,31 @@
 """Maria closes Ana's call by mistake, makes a backup, and puts the call back. Ana's app is closed. Maria's laptop dies, and she restores that backup.
 Right: the call is new in her queue, as her gateway has it. (CONTROL: the backup is from just before the close.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("hall", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall"})
 resident("ana", "hall")
-node("hall")
-assert until(lambda: node_status(0), 60)
+start_node("hall", 0, within_s=60)
 maria = attach("maria", 0)
 app("ana", "call", "The water is in the house")
 call = lines("maria", "calls")[0]["id"]
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse\n")
 app("maria", "mark", "closed", call)
 time.sleep(3)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse\n")
 app("maria", "mark", "new", call)
 time.sleep(5)
 assert [stage for _, stage in queue("maria")] == ["shown"], queue("maria")
-maria.kill(), maria.wait()
+kill(maria)
 app("spare", "restore", "maria.backup", input="correct horse\n")
 attach("spare", 1)
 until(lambda: queue("spare"), 40)

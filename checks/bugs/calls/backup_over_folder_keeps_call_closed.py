@@ -1,24 +1,23 @@
 """A gateway's folder is copied while it runs and a call is new. Maria closes the call, and she and its caller leave. The gateway is stopped, and the copy is put over
 its folder. Right: the closed call is new at no desk. (CONTROL: the copy is not put back.)"""
 
-import os
 import time
 
+from apps import app, lines, resident, take_plan
 from desks import attach, queue_with_holders, stages
-from folders import copy, stop
-from rig import app, finish, gateway, harbor, lines, link, node, region, resident, until
+from folders import copy
+from nodes import node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 DATA = "cove/nodes/hall/data"
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in [("maria", "hall"), ("tom", "hill")]:
     harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria", "tom")
 resident("ana", "hall")
 hall, _ = node("hall"), node("hill")
 maria, _, ana = attach("maria", 0), attach("tom", 1), attach("ana", 2)
@@ -28,7 +27,7 @@ copy(DATA, "backup")
 app("maria", "mark", "closed", lines("maria", "calls")[0]["id"])
 assert until(lambda: stages("ana") == [("closed", ["maria"])], 30)
 time.sleep(5)
-stop([maria, ana, hall])
+stop(maria, ana, hall)
 if not CONTROL:
     copy("backup", DATA)
 node("hall")

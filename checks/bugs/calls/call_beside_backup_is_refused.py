@@ -1,20 +1,20 @@
 """Ana's app was last run before the plan had a desk. She has left `harbor app backup` at its prompt for 8 s, and calls for help in another terminal.
 Her gateway is up, and has the new plan. Right: the call is made. (CONTROL: no backup runs.)"""
 
-import os
 import subprocess
 import time
 
-from rig import app, finish, gateway, harbor, node, node_status, region, resident, spawn, until
+from apps import app, resident
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, spawn
 
 region(gateway("quay", 0))
 resident("ana", "quay")
 harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-node("quay")
-assert until(lambda: node_status(0), 30)
-if not os.environ.get("CONTROL"):
+sign()
+start_node("quay", 0, within_s=30)
+if not CONTROL:
     spawn("backup", "app", "--folder", "ana", "backup", "ana.backup", stdin=subprocess.PIPE)
 time.sleep(8)
 done = app("ana", "call", "The roof is off", "--until", "saved", must=False)

@@ -2,42 +2,21 @@
 closes the call, and he ends his. Maria's gateway never hears of the close. Right: the call is not new at Tom's desk.
 (Control: Maria stops only after the close.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall", "dev": "hall", "tom": "hill"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
-node("hill")
-assert until(lambda: node_status(1), 60)
+start_node("hill", 1, within_s=60)
 dev, _ = attach("dev", 0), attach("tom", 1)
-node("hall")
-assert until(lambda: node_status(0), 60)
+start_node("hall", 0, within_s=60)
 maria, _ = attach("maria", 2), attach("ana", 3)
 time.sleep(5)
 app("ana", "call", "The water is in the house")

@@ -1,37 +1,22 @@
 """While Maria is off, the operator adds a shelter's gateway, and someone calls from it with a position. Her app starts, and is handed the call before the plan.
 The call has neither gateway nor position, for good. Right: it has both. (Control: her app had that plan.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0, x_km=None, latitude=44.3, longitude=-68.0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 open("cove.toml", "a").write(
     "\n" + gateway("shelter", 1, x_km=None, latitude=44.25, longitude=-68.05) + link("hall", "shelter")
 )
 harbor("region", "keys", "cove.toml", "cove"), sign()
 if CONTROL:
-    app("maria", "--region", "cove/region.plan", "card")
+    take_plan("maria")
 resident("ana", "shelter")
 node("hall"), node("shelter")
 assert until(lambda: node_status(0) and node_status(1), 10)

@@ -1,20 +1,18 @@
 """A resident set up their app before the operator listed a desk. The gateway in reach has the new plan, but `harbor app call` fails each time without asking for it.
 Right: the call reaches the desk. (Control: they ran `harbor app list` first.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor
 
 region(gateway("hall", 0))
 resident("ana", "hall")
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
-app("maria", "--region", "cove/region.plan", "card")
-node("hall")
-assert until(lambda: node_status(0), 10)
+take_plan("maria")
+start_node("hall", 0, within_s=10)
 page("maria", 0)
 if CONTROL:
     app("ana", "list")

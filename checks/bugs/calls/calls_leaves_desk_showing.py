@@ -5,29 +5,16 @@ ends. Ana then calls. Right: she is not told that her call is on Maria's screen,
 import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-)
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, spawn, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in (("maria", "hall"), ("tom", "hill")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria", "tom")
 resident("ana", "hall")
 app("maria", "add", resident("ben", "hall"), "--name", "Ben")
 node("hall"), node("hill")
@@ -37,7 +24,7 @@ started = os.stat("maria").st_mtime_ns
 spawn("follow", "app", "--folder", "maria", "follow", "Ben")
 assert until(lambda: os.stat("maria").st_mtime_ns > started, 30)
 time.sleep(5)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert not lines("maria", "calls")
 time.sleep(2)
 began = time.monotonic()

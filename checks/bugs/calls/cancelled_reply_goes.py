@@ -2,23 +2,21 @@
 Right: it is not sent, or the command fails. (Control: it is a text to a contact.)"""
 
 import json
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 card = resident("ana", "hall")
-hall = node("hall")
-assert until(lambda: node_status(0), 10)
+hall = start_node("hall", 0, within_s=10)
 page("maria", 0), page("ana", 1)
 app("ana", "call", "The water is in the house")
-hall.kill(), hall.wait()
+kill(hall)
 time.sleep(2)
 reply = lines(
     "maria",

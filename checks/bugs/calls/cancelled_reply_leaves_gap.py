@@ -1,38 +1,14 @@
 """With no gateway in reach, Maria writes two replies and then cancels the first, which never left her device. The caller is told that a reply is on its way, and after three days that it is missing.
 Right: no gap, as with a text. (Control: she cancels it before she writes the second.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
+from apps import app, lines, page
+from desks import start_desks
+from nodes import node
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-for name, home in (("maria", "hall"), ("tom", "hill")):
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name, _ in (("maria", "hall"), ("tom", "hill")):
-    app(name, "--region", "cove/region.plan", "card")
-resident("ana", "hall")
-nodes = [node("hall"), node("hill")]
-assert until(lambda: node_status(0) and node_status(1), 60)
+nodes = start_desks(("maria", "hall"), ("tom", "hill"))
 page("maria", 0), page("ana", 1)
 time.sleep(4)
 app("ana", "call", "The water is in the house")

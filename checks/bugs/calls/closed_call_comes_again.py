@@ -1,28 +1,13 @@
 """A caller closes their app at "Saved", as the guide allows. Maria takes and closes the call, and later ends her shift. The call then comes to the next desk as a new one.
 Right: no desk has it open. (Control: the caller's app stays open.)"""
 
-import os
 import signal
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
 region(
     gateway("hall", 0),
@@ -47,7 +32,7 @@ time.sleep(1), maria.send_signal(signal.SIGCONT)
 call = until(lambda: lines("maria", "calls"), 20)[0]["id"]
 app("maria", "mark", "taken", call), time.sleep(5), app("maria", "mark", "closed", call), time.sleep(25)
 assert not lines("tom", "calls", "--all")
-maria.terminate(), maria.wait()
+stop(maria)
 until(lambda: lines("tom", "calls"), 120)
 time.sleep(10)
 calls = [

@@ -1,22 +1,12 @@
 """Dev ends his shift with Ctrl-C while a call is untaken. His colleague Maria's laptop answers three seconds late, when his app has exited. She takes the call and closes it, and then ends her shift too.
 The next desk gets the closed call as new, and it stays so. Right: a closed call is new nowhere. (Control: her laptop answers at once.)"""
 
-import os
 import signal
 import time
 
+from apps import app, lines, page
 from desks import queue_with_holders, stages, start_desks
-from rig import (
-    app,
-    finish,
-    lines,
-    page,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from rig import CONTROL, finish, stop, until
 
 nodes = start_desks(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)

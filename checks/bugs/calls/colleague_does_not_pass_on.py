@@ -1,13 +1,12 @@
 """Two dispatchers' apps run at a desk where nobody is. The one that got a call dies ten seconds later. The other has the call, and never passes it on.
 Right: the next desk has it after a minute. (Control: the one that dies is the other.)"""
 
-import os
 import time
 
-from rig import finish, gateway, harbor, lines, link, node, node_status, page, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in (("maria", "hall"), ("luis", "hall"), ("tom", "hill")):

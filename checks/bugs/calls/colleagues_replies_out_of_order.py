@@ -1,35 +1,16 @@
 """Maria replies "Stay where you are" while the caller's app is closed, and ends her shift. The gateway dies with that reply. Dev, who has read that reply, writes "Change of plan: leave now". The caller moves, and is shown them the wrong way round with no gap.
 Right: they stand in order. (Control: the gateway lives.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident
+from desks import appoint_desks
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-for name in ("maria", "dev"):
-    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-sign()
-for name in ("maria", "dev"):
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall", "dev": "hall"})
 resident("ana", "hall")
 hall, _ = node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 60)
@@ -42,7 +23,7 @@ assert until(lambda: len(lines("dev", "list", caller)) == 2, 30)
 time.sleep(2)
 stop(maria)
 if not CONTROL:
-    hall.kill(), hall.wait()
+    kill(hall)
 page("ana", 2)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == ("hall" if CONTROL else "quay"), 60)
 app("dev", "send", "--to", caller, "Change of plan: leave now")

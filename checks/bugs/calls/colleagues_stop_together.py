@@ -1,20 +1,11 @@
 """Two colleagues have seen a call that nobody has taken, and its caller's app is closed. They end their shift with Ctrl-C half a second apart. Each hands the call to the other, and both exit.
 Right: the staffed desk gets it. (Control: they stop five seconds apart.)"""
 
-import os
 import time
 
+from apps import app, page
 from desks import queue_with_holders, start_desks
-from rig import (
-    app,
-    finish,
-    page,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from rig import CONTROL, finish, stop, until
 
 nodes = start_desks(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _ = page("maria", 0), page("dev", 1), page("tom", 2)

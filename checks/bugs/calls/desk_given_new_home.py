@@ -1,12 +1,13 @@
 """The hall that is a desk's home is flooded and revoked, and `sign` warns that the desk's home is revoked. The operator corrects the desk's `home` in the region
 file to the town, where the dispatcher now sits. `sign` must refuse that, or else a call must be shown. In the control the file keeps the revoked home."""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("hall", 1), link("hall", "town"))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
 harbor("region", "sign", "cove.toml", "cove")
@@ -18,8 +19,7 @@ if not CONTROL:
 signed = harbor("region", "sign", "cove.toml", "cove", must=False)
 if signed.returncode != 0:
     finish("Maria" in signed.stderr, "sign names the desk", signed.stderr)
-node("town")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30)
 resident("ana", "town"), page("maria", 0), page("ana", 1)
 assert until(lambda: time.sleep(1) or lines("maria", "status")[0]["gateway"] == "town", 60)
 app("ana", "call", "--until", "saved", "The water is in the house")

@@ -2,27 +2,12 @@
 Right: the staffed desk has it. (Control: she is not a dispatcher.)"""
 
 import json
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 harbor("region", "desk", "cove.toml", "Tom", resident("tom", "hall"))
@@ -30,8 +15,7 @@ card = resident("maria", "hill")
 if not CONTROL:
     harbor("region", "desk", "cove.toml", "Maria", card)
 sign()
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+take_plan("maria", "tom")
 node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
 page("tom", 0)

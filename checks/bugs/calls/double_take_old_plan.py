@@ -1,27 +1,12 @@
 """While Tom is off, the operator lists Maria at another desk. A call comes while both are off, so a copy waits at each. Both come back, and each takes the call.
 They never learn of each other. Right: both see the same names. (Control: Tom's app had that plan.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("hall", 0),
@@ -31,10 +16,9 @@ region(
     link("hall", "quay"),
 )
 harbor("region", "desk", "cove.toml", "tom", resident("tom", "hill")), sign()
-app("tom", "--region", "cove/region.plan", "card")
+take_plan("tom")
 harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall")), sign()
-for who in ["maria"] + (["tom"] if CONTROL else []):
-    app(who, "--region", "cove/region.plan", "card")
+take_plan(*["maria"] + (["tom"] if CONTROL else []))
 resident("ana", "quay")
 for name in ("hall", "hill", "quay"):
     node(name)

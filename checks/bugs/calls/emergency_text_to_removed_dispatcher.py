@@ -1,9 +1,10 @@
 """While Ana's app is closed, Luis replaces Maria as the only dispatcher, and every node has that plan. Ana's script runs `send --emergency`.
 It goes to Maria alone, who can read it and is off the list, and exits with 0. Right: Luis gets it. (CONTROL: Ana's app had that plan.)"""
 
-import os
-
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, sign, until
+from apps import app, lines, page, resident, take_plan
+from nodes import node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
@@ -13,8 +14,7 @@ resident("ana", "hall")
     harbor("region", "revoke", "--desk", "cove.toml", "Maria"),
     sign(),
 )
-for who in ["luis", "maria"] + ["ana"] * bool(os.environ.get("CONTROL")):
-    app(who, "--region", "cove/region.plan", "card")
+take_plan(*["luis", "maria"] + ["ana"] * CONTROL)
 node("hall"), page("luis", 0), page("maria", 1)
 done = app("ana", "send", "--emergency", "--until", "delivered", "The water is in the house", must=False)
 

@@ -1,27 +1,12 @@
 """Ana calls on an island whose desk is dark, and whose only link is daily. She comes ashore, to a gateway with a staffed desk, and her app hands the call in again.
 It waits there for tomorrow's link to the island. Right: the desk beside her shows it. (Control: the link has no windows, and is just down.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node_status, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 daily = (
     "" if CONTROL else f"every_s = 86400\nfor_s = 600\noffset_s = {(int(time.time()) + 20 * 3600) % 86400}\n"
@@ -34,14 +19,12 @@ region(
 for name, home in (("maria", "quay"), ("tom", "isle")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
 sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 resident("ana", "isle")
-isle = node("isle")
-assert until(lambda: node_status(1), 10)
+isle = start_node("isle", 1, within_s=10)
 app("ana", "call", "--until", "saved", "My father is still in the house")
-isle.kill(), isle.wait()
-node("quay")
-assert until(lambda: node_status(0), 10)
+kill(isle)
+start_node("quay", 0, within_s=10)
 page("maria", 0), page("ana", 1)
 assert until(lambda: node_status(0)["node"]["attached_apps"] == 2, 30)
 start = time.monotonic()

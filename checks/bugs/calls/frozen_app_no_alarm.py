@@ -1,32 +1,18 @@
 """A desk's app is suspended, as by Ctrl-Z, while its page is open. No call can reach it, and the page says nothing.
 Right: the title says "No calls can reach this desk". (Control: the app is ended.)"""
 
-import os
 import signal
 import time
 
-from rig import (
-    Browser,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import lines, page, resident
+from browser import Browser
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
-node("hall")
-assert until(lambda: node_status(0), 10)
+start_node("hall", 0, within_s=10)
 maria = page("maria", 0)
 assert until(lambda: lines("maria", "status")[0]["me"]["is_desk"], 20)
 browser = Browser("maria")

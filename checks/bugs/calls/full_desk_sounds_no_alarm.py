@@ -1,29 +1,17 @@
 """The only dispatcher's laptop fills up with a download, which gets some of what her app borrows from its reserve as calls come. The download ends, and Ana
 calls. Right: the desk has her call, or sounds the alarm. And `calls` then prints it, or soon fails. Needs unshare. (CONTROL: nothing is downloaded.)"""
 
-import atexit
 import os
 import subprocess
 import sys
-import time
 
 import isolated  # noqa: F401
-from rig import (
-    BASE,
-    CHILDREN,
-    TMP,
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    region,
-    resident,
-    spawn,
-    until,
-)
+from apps import app, lines, resident
+from browser import Browser
+from full_device import mount_device
+from nodes import node
+from regions import gateway, region, sign
+from rig import BASE, CHILDREN, CONTROL, finish, harbor, kill, spawn, stop, until
 
 WRITER = """import os, time
 file = os.open("device/download", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
@@ -50,12 +38,9 @@ def is_shown(who: str, words: str, seconds: int) -> bool:
 
 
 region(gateway("hall", 0))
-os.mkdir("device")
-subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", "device"], check=True)
-atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+mount_device("64m")
 harbor("region", "desk", "cove.toml", "Maria", resident(MARIA, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 node("hall")
 maria = spawn("maria", "app", "--folder", MARIA, "--port", BASE + 15)
 assert until(lambda: "http" in open("maria.log").read(), 10)
@@ -63,18 +48,18 @@ assert until(lambda: lines(MARIA, "status")[0]["me"]["is_desk"], 20)
 browser = Browser("maria")
 assert until(lambda: "maria" in (browser.js("document.title") or ""), 30)
 fill()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     CHILDREN.append(writer := subprocess.Popen([sys.executable, "-c", WRITER]))
     for number in range(200):
         if not is_shown(f"caller{number}", "The road is under water", 3):
             break
         for call in lines(MARIA, "calls"):
             app(MARIA, "mark", "closed", call["id"], must=False)
-    writer.kill(), writer.wait()
+    kill(writer)
     fill()
 has_call = is_shown("ana", "The roof is off", 45)
 title, words = browser.js("document.title"), browser.words()
-maria.terminate(), maria.wait()
+stop(maria)
 calls = spawn("calls", "app", "--folder", MARIA, "calls")
 until(lambda: calls.poll() is not None, 60)
 has_told = "roof" in open("calls.log").read() or calls.poll() not in (0, None)

@@ -2,24 +2,12 @@
 and the operator signs a plan with its new place. Right: the desk shows the position that she gave, or none. (Control: the van is driven 5 km.)"""
 
 import math
-import os
 import shutil
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident, take_plan
+from nodes import node, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("hall", 0, x_km=None, latitude=44.53, longitude=-68.0),
@@ -29,14 +17,13 @@ region(
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
 resident("ana", "van")
 shutil.copytree("cove/nodes", "sites/nodes")
-node("van", "sites")
-assert until(lambda: node_status(1), 20)
+start_node("van", 1, within_s=20, of="sites")
 app("ana", "call", "--at", "44.3010, -68.0110", "--until", "saved", "We are on the roof")
 text = open("cove.toml").read()
 assert "44.3\n" in text
-open("cove.toml", "w").write(text.replace("44.3\n", "44.345\n" if os.environ.get("CONTROL") else "44.525\n"))
+open("cove.toml", "w").write(text.replace("44.3\n", "44.345\n" if CONTROL else "44.525\n"))
 sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 node("hall")
 page("maria", 0)
 call = until(lambda: lines("maria", "calls"), 90)[0]["call"]

@@ -1,25 +1,15 @@
 """Maria holds five calls, on a laptop of 1366 by 650, and is typing a reply to the first. The fifth caller writes "HE STOPPED BREATHING". She types on.
 Right: those words stay unread, and something on her screen points to them, until she opens them. (Control: she has stopped typing.) Needs chromium."""
 
-import os
 import re
 import time
 
-from rig import (
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident
+from browser import Browser
+from desks import appoint_desks
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 CALLERS, WORDS = ["Anabel", "Bennet", "Cyrano", "Delphine", "Evelyn"], "HE STOPPED BREATHING"
 
@@ -46,11 +36,8 @@ def screen():
 
 
 region(gateway("hall", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-sign()
-app("maria", "--region", "cove/region.plan", "card")
-node("hall")
-assert until(lambda: node_status(0), 10)
+appoint_desks({"maria": "hall"})
+start_node("hall", 0, within_s=10)
 page("maria", 0)
 desk = Browser("maria")
 desk.call("Emulation.setDeviceMetricsOverride", width=1366, height=650, deviceScaleFactor=1, mobile=False)
@@ -84,7 +71,7 @@ assert not unread()
 
 app(CALLERS[-1], "call", WORDS)
 time.sleep(2)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     type_in(" is on its way")
 time.sleep(12)
 signs = sorted(screen() - calm)

@@ -1,12 +1,14 @@
 """Ana has moved to a new device, with a backup from before she ever called. There she calls. Maria's reply is lost with a gateway, and Dev's arrives.
 Right: a line says that a reply is on its way, and it turns missing at its expiry. (CONTROL: she has not restored.)"""
 
-import os
 import shutil
 import time
 
-from desks import attach
-from rig import app, finish, gateway, harbor, lines, link, node, region, resident, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 
 PASSPHRASE = "four words at least\n"
 
@@ -18,14 +20,9 @@ def thread() -> list[tuple[str, str | None]]:
 # The pier is the hall's mirror, as only fiber reaches the quay.
 gateways = gateway("hall", 0), gateway("quay", 1), gateway("pier", 2, x_km=0.1)
 region(*gateways, link("hall", "pier"), link("hall", "quay").replace("wifi", "fiber"))
-for name in ("maria", "dev"):
-    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "dev"):
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall", "dev": "hall"})
 resident("ana", "hall")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "backup", "backup", input=PASSPHRASE)
     shutil.rmtree("ana")
     app("ana", "restore", "backup", input=PASSPHRASE)
@@ -36,7 +33,7 @@ caller = until(lambda: lines("maria", "calls") and lines("dev", "calls"), 30)[0]
 app("maria", "send", "--to", caller, "Go upstairs")
 assert until(lambda: len(lines("dev", "list", caller)) == 2, 30)
 time.sleep(2)
-maria.terminate(), maria.wait()
+stop(maria)
 pier.kill(), hall.kill(), pier.wait(), hall.wait()
 attach("ana", 2)
 app("dev", "send", "--to", caller, "A boat is coming")

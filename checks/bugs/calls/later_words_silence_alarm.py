@@ -4,7 +4,12 @@ Right: the alarm sounds until she touches the page. (CONTROL: she has gone back 
 import os
 import time
 
-from rig import Browser, app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from browser import Browser
+from desks import appoint_desks
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 LISTEN = """window.sirens = [];
 window.OscillatorNode = new Proxy(OscillatorNode, {
@@ -22,10 +27,7 @@ def click(words):
 
 
 region(gateway("hall", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall"})
 resident("ana", "hall"), node("hall")
 assert until(lambda: node_status(0), 60)
 page("maria", 0)
@@ -36,7 +38,7 @@ desk.js(LISTEN)
 app("ana", "call", "The water is in the house")
 click("The water"), click("Take the call")
 assert until(lambda: lines("maria", "calls")[0]["call"]["stage"] == "taken", 30)
-if os.environ.get("CONTROL"):
+if CONTROL:
     desk.js("document.getElementById('back').click()")
 time.sleep(2)
 desk.js("sirens.length = 0")

@@ -1,33 +1,16 @@
 """Maria takes Ana's call, and her gateway loses power. She goes on at the hill, closes the call there, and ends her shift. Her gateway comes back, and
 Tom replaces her on the list. Right: the closed call is not new at his desk. (Control: she closes it before the power cut.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-sign()
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall"})
 resident("ana", "hall")
 hall, _ = node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 60)
@@ -39,7 +22,7 @@ call = lines("maria", "calls")[0]["id"]
 app("maria", "mark", "taken", call)
 CONTROL and app("maria", "mark", "closed", call)
 time.sleep(3)
-hall.kill(), hall.wait()
+kill(hall)
 assert until(lambda: lines("maria", "status")[0]["gateway"] == "hill", 60)
 time.sleep(5)
 CONTROL or app("maria", "mark", "closed", call)

@@ -1,22 +1,17 @@
 """Ana's call is saved while Maria, the only dispatcher, is away, and Ana closes her app. Maria's laptop is lost with the operator's folder on it,
 so the operator replaces their key, and lists Tom in her place. Right: Tom gets the call. (Control: the key is not replaced.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
 node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 60)

@@ -1,27 +1,12 @@
 """While Maria is off, a call goes on to Tom, a newly listed dispatcher at the next desk, who takes it. Maria's app starts, is handed his mark before the plan that lists him, and declines it.
 Her queue has the call as new for minutes. Right: within 30 s she sees that Tom has it. (Control: her app had that plan.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("hall", 0),
@@ -31,10 +16,9 @@ region(
     link("hall", "quay"),
 )
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 harbor("region", "desk", "cove.toml", "Tom", resident("tom", "hill")), sign()
-for who in ["tom"] + (["maria"] if CONTROL else []):
-    app(who, "--region", "cove/region.plan", "card")
+take_plan(*["tom"] + (["maria"] if CONTROL else []))
 resident("ana", "quay")
 node("hall"), node("hill"), node("quay")
 assert until(lambda: all(map(node_status, range(3))), 10)

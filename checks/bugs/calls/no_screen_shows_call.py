@@ -2,33 +2,21 @@
 Right: her page never says that the call is on a screen, and within five minutes it tells her to seek other help too.
 (Control: the desk's app never runs.) Needs chromium."""
 
-import os
 import re
 import time
 
-from rig import (
-    BASE,
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import page, resident, take_plan
+from browser import Browser
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import BASE, CONTROL, finish, harbor, stop, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
 sign()
-app("maria", "--region", "cove/region.plan", "card")
-node("hall")
-assert until(lambda: node_status(0), 10)
-desk = None if os.environ.get("CONTROL") else page("maria", 0)
+take_plan("maria")
+start_node("hall", 0, within_s=10)
+desk = None if CONTROL else page("maria", 0)
 phone = Browser("phone", f"http://127.0.0.1:{BASE + 1}/")
 phone.call("Emulation.setDeviceMetricsOverride", width=390, height=844, deviceScaleFactor=1, mobile=True)
 phone.fill_in("input[autocomplete=name]", "Eve")
@@ -58,7 +46,7 @@ def is_advised():
 
 if desk:
     time.sleep(10), is_advised()
-    desk.terminate(), desk.wait()
+    stop(desk)
 advised = until(is_advised, 300)
 finish(
     advised and not claims,

@@ -6,32 +6,21 @@ import os
 import shutil
 import time
 
+from apps import app, resident, take_plan
+from clocks import wrong_clock
 from desks import attach, queue
-from folders import copy, stop
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from folders import copy
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, spawn, stop, until
 
-DATA, DAYS = "cove/nodes/hall/data", 13 if os.environ.get("CONTROL") else 15
+DATA, DAYS = "cove/nodes/hall/data", 13 if CONTROL else 15
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in [("maria", "hall"), ("tom", "hill")]:
     harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria", "tom")
 resident("ana", "hall"), resident("cai", "hall")
 hall = spawn(
     "hall",
@@ -45,7 +34,7 @@ assert until(lambda: node_status(0)["uptime_s"] >= DAYS * 86_400, 10)
 open("photo", "wb").write(os.urandom(100_000))
 app("cai", "send", "--to", resident("zoe", "hall"), "--file", "photo", "--until", "saved")
 time.sleep(3)
-stop([hall])
+stop(hall)
 copy(DATA, "backup")
 shutil.rmtree(DATA)
 
@@ -54,7 +43,7 @@ maria, _, ana = attach("maria", 0), attach("tom", 1), attach("ana", 2)
 app("ana", "call", "The water is in the house")
 assert until(lambda: queue("maria"), 20)
 time.sleep(5)
-stop([maria, ana, hall])
+stop(maria, ana, hall)
 copy("backup", DATA)
 node("hall")
 finish(

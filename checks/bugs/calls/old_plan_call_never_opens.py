@@ -1,29 +1,17 @@
 """The operator replaces their key, and later lists a new dispatcher, who is alone on shift. A resident whose app has been closed since before that calls for help.
 The call is sealed before the app fetches the plan, and the desk can never open it. Right: the desk shows it. (Control: the key is not replaced.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
 resident("ana", "quay")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     time.sleep(1.1)
     harbor("region", "replace-key", "cove")
 harbor("region", "desk", "cove.toml", "Tom", resident("tom", "hall")), sign()

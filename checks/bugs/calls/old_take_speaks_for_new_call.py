@@ -1,24 +1,14 @@
 """Maria takes Ana's call. Ana closes her app, and Maria closes the call. Four days later Ana opens her app and calls again, and nobody
 takes it. Maria later closes it. Right: Ana's page says "Shown at a desk", and then "Closed". Needs libfaketime. (CONTROL: two days pass.)"""
 
-import os
 import time
 
-from rig import (
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident, take_plan
+from browser import Browser
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 CLOCK = wrong_clock("+0")
 
@@ -45,9 +35,8 @@ def panel():
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria")
 resident("ana", "hall")
 spawn("hall", "node", "cove/nodes/hall/node.toml", env={**CLOCK, "FAKETIME_DONT_FAKE_MONOTONIC": "0"})
 assert until(lambda: node_status(0), 60)
@@ -55,12 +44,12 @@ maria, ana = start_app("maria", 0), start_app("ana", 1)
 app("ana", "call", "A tree is on the roof")
 mark("taken")
 assert until(lambda: stages() == ["taken"], 30)
-ana.kill(), ana.wait()
+kill(ana)
 mark("closed")
 time.sleep(3)
-maria.kill(), maria.wait()
+kill(maria)
 
-wrong_clock("+2d" if os.environ.get("CONTROL") else "+4d")
+wrong_clock("+2d" if CONTROL else "+4d")
 time.sleep(5)
 start_app("maria", 0), start_app("ana", 1)
 until(lambda: stages() == ["closed"], 15)

@@ -9,8 +9,10 @@ import os
 import tarfile
 from pathlib import Path
 
+from apps import app, lines, resident, send
 from desks import attach, queue_with_holders, start_desks
-from rig import app, finish, lines, node, resident, send, stop, until
+from nodes import node
+from rig import finish, stop, until
 
 SAMPLE = Path(__file__).with_suffix(".tar.xz")
 WORDS = {"cai": ["A tree is down"], "ana": ["He fell", "At 12 Elm St"], "ben": ["Smoke", "From the mill"]}

@@ -2,24 +2,12 @@
 The desk shows a position that is off by as much as that gateway moved. Right: the caller's own position. (Control: another gateway is corrected.)"""
 
 import math
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(
     gateway("hall", 0, x_km=None, latitude=44.301, longitude=-68.0),
@@ -30,7 +18,7 @@ region(
 )
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
 resident("ana", "quay")
-old, new = ("44.402", "44.422") if os.environ.get("CONTROL") else ("44.301", "44.321")
+old, new = ("44.402", "44.422") if CONTROL else ("44.301", "44.321")
 text = open("cove.toml").read()
 assert old in text
 open("cove.toml", "w").write(text.replace(old, new))
@@ -39,7 +27,7 @@ if harbor("region", "sign", "cove.toml", "cove", must=False).returncode:
     finish(True, "the right position, or a refusal to sign", "a refusal")
 node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(2), 10)
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 page("maria", 0)
 app("ana", "call", "--at", "44.2520, -68.0510", "We are on the roof")
 place = lines("maria", "calls")[0]["call"]["position"]

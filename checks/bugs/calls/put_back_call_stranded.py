@@ -1,30 +1,30 @@
 """A desk's only dispatcher ends their shift as the guide says: they put their call back and stop the app. The call goes to no other desk.
 Right: the staffed desk next door gets it. (Control: the call comes after they have stopped.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in (("maria", "hall"), ("tom", "hill")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria", "tom")
 resident("ana", "hall")
 node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
 page("tom", 0), page("ana", 1)
 maria = page("maria", 2)
 time.sleep(3)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "call", "The water is in the house")
     call = lines("maria", "calls")[0]["id"]
     app("maria", "mark", "taken", call), time.sleep(2), app("maria", "mark", "new", call), time.sleep(5)
-maria.terminate(), maria.wait()
-if os.environ.get("CONTROL"):
+stop(maria)
+if CONTROL:
     app("ana", "call", "The water is in the house")
 until(lambda: lines("tom", "calls"), 180)
 seen = [

@@ -4,36 +4,11 @@ Right: both reach it. (Control: she marks the later words as taken first.)"""
 import os
 import time
 
-from desks import queue_with_holders
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
+from apps import app, lines, page
+from desks import queue_with_holders, start_desks
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-for name, home in (("maria", "hall"), ("tom", "hill")):
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name, _ in (("maria", "hall"), ("tom", "hill")):
-    app(name, "--region", "cove/region.plan", "card")
-resident("ana", "hall")
-nodes = [node("hall"), node("hill")]
-assert until(lambda: node_status(0) and node_status(1), 60)
+nodes = start_desks(("maria", "hall"), ("tom", "hill"))
 maria, _ = page("maria", 0), page("tom", 1)
 time.sleep(4)
 app("ana", "call", "The water is in the house")

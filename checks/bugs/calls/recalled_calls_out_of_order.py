@@ -1,11 +1,13 @@
 """Ana backs up and calls, and Maria closes that call. Ana calls again, and Maria takes that one. Ana then restores the backup.
 Right: her calls come back in the order in which she made them. (CONTROL: Maria has only taken the first.)"""
 
-import os
 import time
 
-from desks import attach
-from rig import app, finish, gateway, harbor, lines, node, region, resident, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 PASSPHRASE = "correct horse\n"
 WORDS = ["A tree is on the car", "The house is on fire"]
@@ -16,18 +18,15 @@ def own() -> list[tuple[str, str]]:
 
 
 region(gateway("hall", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall"})
 node("hall"), resident("ana", "hall"), attach("maria", 0)
 ana = attach("ana", 1)
 app("ana", "backup", "ana.backup", input=PASSPHRASE)
-for words, mark in zip(WORDS, ["taken" if os.environ.get("CONTROL") else "closed", "taken"], strict=True):
+for words, mark in zip(WORDS, ["taken" if CONTROL else "closed", "taken"], strict=True):
     app("ana", "call", words)
     app("maria", "mark", mark, lines("maria", "calls")[-1]["id"])
     time.sleep(3)
-ana.kill(), ana.wait()
+kill(ana)
 app("spare", "restore", "ana.backup", input=PASSPHRASE)
 attach("spare", 2)
 assert until(lambda: len(own()) == 2, 30)

@@ -1,16 +1,17 @@
 """A dispatcher has a new call open, and presses "Take the call". While the mouse button is down the call's age goes from "now" to "1 minute ago", and
 nothing else happens. Right: the call is hers. (CONTROL: she presses at another moment.)"""
 
-import os
 import time
 
-from rig import Browser, app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from browser import Browser
+from desks import appoint_desks
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "quay"})
 resident("ana", "quay"), node("quay")
 assert until(lambda: node_status(0), 30)
 page("maria", 0)
@@ -35,7 +36,7 @@ def heading():
 
 place, first = middle(), heading()
 desk.call("Input.dispatchMouseEvent", type="mousePressed", button="left", clickCount=1, **place)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert until(lambda: heading() != first, 150)
 assert middle() == place, (middle(), place)
 last = heading()

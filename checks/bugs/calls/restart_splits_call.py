@@ -5,17 +5,10 @@ Right: Maria gets the new words. If Olga has any of the call she has all of it, 
 import os
 import time
 
+from apps import app, lines, page, send
 from desks import attach, start_desks
-from rig import (
-    app,
-    finish,
-    lines,
-    page,
-    send,
-    until,
-)
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 WORDS = ["Father fell at 12 Elm St, he is awake", "He has stopped breathing"]
 
 start_desks(("maria", "hall"), ("olga", "hill"))
@@ -34,7 +27,7 @@ def start_again():
     assert until(lambda: app("maria", "status", must=False).returncode == 0, 20)
 
 
-maria.terminate(), maria.wait()
+stop(maria)
 back = time.monotonic() + 5
 if CONTROL:
     time.sleep(5), start_again(), time.sleep(2)

@@ -1,45 +1,21 @@
 """Ana backs up, calls, and is restored on another phone. The operator revokes a dispatcher who has nothing to do with her call. Maria's replies then never open.
 Right: she gets them. (Control: the new plan revokes nobody.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    sign,
-    until,
-)
+from apps import app, lines, page, send
+from desks import start_desks
+from regions import sign
+from rig import CONTROL, finish, harbor, kill
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-for name, home in (("maria", "hall"), ("zed", "hill")):
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name, _ in (("maria", "hall"), ("zed", "hill")):
-    app(name, "--region", "cove/region.plan", "card")
-resident("ana", "hall")
-nodes = [node("hall"), node("hill")]
-assert until(lambda: node_status(0) and node_status(1), 60)
+nodes = start_desks(("maria", "hall"), ("zed", "hill"))
 maria, ana = page("maria", 0), page("ana", 2)
 time.sleep(5)
 app("ana", "backup", "ana.backup", input="correct horse battery\n")
 app("ana", "call", "The water is in the house")
 call = lines("maria", "calls")[0]
 app("maria", "mark", "taken", call["id"])
-ana.kill(), ana.wait()
+kill(ana)
 app("spare", "restore", "ana.backup", input="correct horse battery\n")
 page("spare", 3)
 if not CONTROL:

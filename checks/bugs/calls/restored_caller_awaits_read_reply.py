@@ -1,12 +1,14 @@
 """Ana backs up, calls, and reads Maria's reply. She restores the backup, and Maria's colleague Dev then replies too. A line holds the place of Maria's reply,
 which nobody will send again, as it was delivered. Right: no line says that it is still on its way. (CONTROL: she doesn't restore.)"""
 
-import os
 import shutil
 import time
 
-from desks import attach
-from rig import app, finish, gateway, harbor, lines, node, region, resident, send, until
+from apps import app, lines, resident, send
+from desks import appoint_desks, attach
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 PASSPHRASE = "four words at least\n"
 
@@ -16,12 +18,7 @@ def thread() -> list[tuple[str, str | None]]:
 
 
 region(gateway("hall", 0))
-for name in ("maria", "dev"):
-    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "dev"):
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall", "dev": "hall"})
 resident("ana", "hall")
 node("hall")
 attach("maria", 0), attach("dev", 1)
@@ -30,8 +27,8 @@ app("ana", "call", "The water is in the house")
 app("ana", "backup", "backup", input=PASSPHRASE)
 assert send("maria", lines("maria", "calls")[0]["contact"], "Go upstairs")
 time.sleep(3)
-if not os.environ.get("CONTROL"):
-    ana.terminate(), ana.wait()
+if not CONTROL:
+    stop(ana)
     shutil.rmtree("ana")
     app("ana", "restore", "backup", input=PASSPHRASE)
     attach("ana", 3)

@@ -2,13 +2,13 @@
 The desk shows her name. Right: no name. (Control: she never gave it.)"""
 
 import json
-import os
 import socket
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL")
+from apps import app, lines, page, resident
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, kill
 
 
 def ask(who, command):
@@ -21,8 +21,7 @@ def ask(who, command):
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall")), sign()
 resident("ana", "hall")
-node("hall")
-assert until(lambda: node_status(0), 10)
+start_node("hall", 0, within_s=10)
 page("maria", 0)
 time.sleep(3)
 ana = page("ana", 1)
@@ -30,7 +29,7 @@ time.sleep(4)
 app("ana", "backup", "ana.backup", input="correct horse\n")
 ask("ana", {"do": "share_name", "is_shared": not CONTROL})
 time.sleep(4)
-ana.kill(), ana.wait()
+kill(ana)
 app("new", "restore", "ana.backup", input="correct horse\n")
 page("new", 2)
 time.sleep(10)

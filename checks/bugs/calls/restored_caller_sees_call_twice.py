@@ -1,35 +1,17 @@
 """Ana calls with no gateway in reach, and makes a backup while the call waits. It goes later, and Maria takes it. Ana then restores the backup.
 Right: she has one line for the call. (Control: the backup is from before the call.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
 CONTROL and app("ana", "backup", "ana.backup", input="correct horse\n")
 app("ana", "call", "The water is in the house", "--timeout-s", 2, must=False)
@@ -40,7 +22,7 @@ _, ana = attach("maria", 0), attach("ana", 1)
 assert until(lambda: queue("maria"), 60)
 app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
 time.sleep(2)
-ana.kill(), ana.wait()
+kill(ana)
 app("spare", "restore", "ana.backup", input="correct horse\n")
 attach("spare", 2)
 

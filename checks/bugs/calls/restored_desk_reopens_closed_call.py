@@ -1,35 +1,17 @@
 """Maria's backup is from while Ana's call was open. She closes the call, her laptop dies, and she restores the backup. Ana's app is
 running, and reads "closed". Right: the call does not go on to Tom's desk as new. (Control: the backup is from after the close.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall", "tom": "hill"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
 node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 60)
@@ -40,7 +22,7 @@ CONTROL or app("maria", "backup", "maria.backup", input="correct horse\n")
 app("maria", "mark", "closed", lines("maria", "calls")[0]["id"])
 time.sleep(5)
 CONTROL and app("maria", "backup", "maria.backup", input="correct horse\n")
-maria.kill(), maria.wait()
+kill(maria)
 app("spare", "restore", "maria.backup", input="correct horse\n")
 attach("spare", 3)
 until(lambda: time.sleep(2) or queue("tom"), 80)

@@ -1,38 +1,13 @@
 """A call is at two desks, and Maria takes it. Her laptop dies, and she restores a backup from before the call. Tom's app catches her up, but not with the call. He and the caller read that she has it.
 Right: she gets it again, or it is new for Tom. (Control: the backup is from after she took it.)"""
 
-import os
 import time
 
-from desks import queue_with_holders, stages
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page
+from desks import queue_with_holders, stages, start_desks
+from rig import CONTROL, finish, kill, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-for name, home in (("maria", "hall"), ("tom", "hill")):
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name, _ in (("maria", "hall"), ("tom", "hill")):
-    app(name, "--region", "cove/region.plan", "card")
-resident("ana", "hall")
-nodes = [node("hall"), node("hill")]
-assert until(lambda: node_status(0) and node_status(1), 60)
+nodes = start_desks(("maria", "hall"), ("tom", "hill"))
 maria, tom, ana = page("maria", 0), page("tom", 1), page("ana", 2)
 if not CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse battery\n")
@@ -47,7 +22,7 @@ assert until(
 )
 if CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse battery\n")
-maria.kill(), maria.wait()
+kill(maria)
 app("spare", "restore", "maria.backup", input="correct horse battery\n")
 page("spare", 3)
 until(lambda: queue_with_holders("spare") or queue_with_holders("tom")[0][1] == "shown", 70)

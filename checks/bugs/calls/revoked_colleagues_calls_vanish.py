@@ -1,27 +1,12 @@
 """Maria's app shows a call and shares it with Tom, who is off. Her laptop is lost, and she is revoked. Tom comes on shift with the new plan, and never sees the call, which nobody took.
 Right: he has it. (Control: the new plan revokes nobody.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 for name in ("maria", "tom"):
@@ -34,7 +19,7 @@ maria, _ = page("maria", 0), page("ana", 1)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
 time.sleep(3)
-maria.kill(), maria.wait()
+kill(maria)
 if not CONTROL:
     harbor("region", "revoke", "cove.toml", "maria", "--desk")
 sign()

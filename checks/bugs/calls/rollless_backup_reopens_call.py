@@ -5,25 +5,26 @@ import os
 import shutil
 import time
 
+from apps import app, lines, resident, take_plan
 from desks import attach, queue, stages
-from folders import copy, stop
-from rig import app, finish, gateway, harbor, lines, link, node, region, resident, until
+from folders import copy
+from nodes import node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
 DATA = "cove/nodes/hall/data"
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in [("maria", "hall"), ("tom", "hill")]:
     harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "tom"):
-    app(name, "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria", "tom")
 resident("ana", "hall")
 hall, _ = node("hall"), node("hill")
 maria, _, ana = attach("maria", 0), attach("tom", 1), attach("ana", 2)
 time.sleep(2)
 copy(DATA, "backup")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     shutil.rmtree("backup/spare")
 app("ana", "call", "The water is in the house")
 assert until(lambda: queue("maria"), 20)
@@ -34,7 +35,7 @@ app("cai", "send", "--to", resident("zoe", "hall"), "--file", "photo", "--until"
 app("maria", "mark", "closed", lines("maria", "calls")[0]["id"])
 assert until(lambda: stages("ana") == [("closed", ["maria"])], 40)
 time.sleep(5)
-stop([maria, ana, hall])
+stop(maria, ana, hall)
 assert not queue("tom")
 copy("backup", DATA)
 node("hall")

@@ -1,36 +1,17 @@
 """Maria's page has shown a call, and she stops it. After a minute her gateway sends the call on to Tom, who is off shift. She then closes it
 with `mark`, and no app running. Tom comes on shift. Right: the call is not new for him. (Control: her page runs while she closes it.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall", "tom": "hill"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
 node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 60)

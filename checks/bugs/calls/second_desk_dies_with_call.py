@@ -4,31 +4,17 @@ Right: it does. (Control: Tom's device lives.)"""
 import os
 import time
 
+from apps import app, page, resident, take_plan
 from desks import queue_with_holders
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("hall", 0), gateway("hill", 1), gateway("quay", 2), link("hall", "hill"), link("hill", "quay"))
 for name, home in (("maria", "hall"), ("tom", "hill"), ("pat", "quay")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
 sign()
-for name in ("maria", "tom", "pat"):
-    app(name, "--region", "cove/region.plan", "card")
+take_plan("maria", "tom", "pat")
 resident("ana", "hall")
 node("hall"), node("hill"), node("quay")
 assert until(lambda: all(map(node_status, range(3))), 60)
@@ -38,7 +24,7 @@ app("ana", "call", "The water is in the house")
 assert until(lambda: queue_with_holders("tom"), 90)
 time.sleep(3)
 if not CONTROL:
-    tom.kill(), tom.wait()
+    kill(tom)
 until(lambda: queue_with_holders("pat"), int(os.environ.get("WAIT", 100)))
 finish(
     bool(queue_with_holders("pat")),

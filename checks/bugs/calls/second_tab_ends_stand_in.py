@@ -2,12 +2,12 @@
 address in a second tab too, as scanning the poster again does. Maria takes the call and replies. Right: one of the tabs shows the reply. Needs unshare.
 (CONTROL: the storage is not filled.)"""
 
-import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, send
 from phones import call_for_help, fill_disk, walk_up
-from rig import BASE, app, finish, lines, send, until
+from rig import BASE, CONTROL, finish, until
 
 
 def words(tab):
@@ -16,11 +16,11 @@ def words(tab):
 
 
 quay, phone = walk_up()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 call_for_help(phone, "The roof is off")
 assert until(lambda: "Shown at a desk" in phone.words(), 60), phone.words()
-assert os.environ.get("CONTROL") or "temporary identity" in phone.words(), phone.words()
+assert CONTROL or "temporary identity" in phone.words(), phone.words()
 first, phone.session = phone.session, {}
 target = phone.call("Target.createTarget", url=f"http://127.0.0.1:{BASE + 1}/")["targetId"]
 second = {"sessionId": phone.call("Target.attachToTarget", targetId=target, flatten=True)["sessionId"]}

@@ -2,11 +2,13 @@
 she makes a new call. Right: the desk has her name with the second call and with the new one. (CONTROL: she doesn't send the nameless one again.)"""
 
 import json
-import os
 import socket
-import time
 
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, until
+from apps import app, lines, page, resident
+from desks import appoint_desks
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 
 def names():
@@ -15,10 +17,7 @@ def names():
 
 PASSPHRASE = "seven green herring boxes\n"
 region(gateway("town", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "town"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "town"})
 resident("ana", "town")
 app("ana", "call", "--without-name", "--until", "waiting", "A pole is down")
 app("ana", "call", "--with-name", "--until", "waiting", "Water in my cellar")
@@ -31,7 +30,7 @@ assert len(withheld) == 2, calls
 with socket.socket(socket.AF_UNIX) as script:
     script.connect("laptop/app.sock")
     answers = (line for line in map(json.loads, script.makefile()) if "status" not in line)
-    for message in withheld[1:] if os.environ.get("CONTROL") else withheld:
+    for message in withheld[1:] if CONTROL else withheld:
         script.sendall(json.dumps({"do": "send_again", "message": message}).encode() + b"\n")
         assert "answer" in (answer := next(answers)), answer
 app("laptop", "call", "--timeout-s", 60, "It is rising")

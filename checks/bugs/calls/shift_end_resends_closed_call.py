@@ -3,23 +3,12 @@ When Dev next starts his app, it sends the call again before it reads her marks,
 Right: a closed call is new nowhere. (Control: the gateways stay up.)"""
 
 import json
-import os
 import time
 
+from apps import app, lines, page
 from desks import queue_with_holders, stages, start_desks
-from rig import (
-    app,
-    finish,
-    lines,
-    node,
-    page,
-    spawn,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from nodes import node
+from rig import CONTROL, finish, spawn, stop, until
 
 nodes = start_desks(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)

@@ -1,39 +1,13 @@
 """A desk's only dispatcher has taken one of two calls, and both callers have closed their apps. She ends her shift as the guide says: she puts hers back and stops the app. The call that nobody took reaches no other desk.
 Right: the staffed desk has both. (Control: she had taken both.)"""
 
-import os
 import time
 
-from desks import queue_with_holders
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
+from apps import app, lines, page, resident
+from desks import queue_with_holders, start_desks
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
-
-
-region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-for name, home in (("maria", "hall"), ("tom", "hill")):
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name, _ in (("maria", "hall"), ("tom", "hill")):
-    app(name, "--region", "cove/region.plan", "card")
-resident("ana", "hall")
-nodes = [node("hall"), node("hill")]
-assert until(lambda: node_status(0) and node_status(1), 60)
+nodes = start_desks(("maria", "hall"), ("tom", "hill"))
 resident("bo", "hall")
 maria, _ = page("maria", 0), page("tom", 1)
 time.sleep(4)

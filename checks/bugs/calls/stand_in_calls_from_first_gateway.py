@@ -7,20 +7,19 @@ import time
 
 import isolated  # noqa: F401
 import phones
+from apps import lines, page
+from desks import appoint_desks
+from nodes import node
 from phones import SITE, Prepared, call_for_help, fill_disk, mount_disk
-from rig import app, finish, gateway, harbor, lines, link, node, page, region, resident, until
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 DESKS = {"maria": "quay", "tom": "isle"}
 
 
 def with_isle(quay: str) -> None:
     region(gateway("isle", 1, x_km=30), quay, link("isle", "quay"))
-    for name, home in DESKS.items():
-        harbor("region", "desk", "cove.toml", name, resident(name, home))
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-    for name in DESKS:
-        app(name, "--region", "cove/region.plan", "card")
+    appoint_desks(DESKS)
     node("isle")
 
 
@@ -48,7 +47,7 @@ phone = AtQuay()
 page("maria", 0), page("tom", 1)
 time.sleep(8)
 phone.quit()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     # With 100 KB the store often opens, and with 30 KB localStorage does.
     fill_disk(8_000)
 phone.launch()

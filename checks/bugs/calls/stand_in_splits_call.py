@@ -1,26 +1,20 @@
 """A walk-up phone's storage is full, so Ana calls from its temporary identity, with her name. Maria takes the call and asks where she is, and Ana
 answers under her call. Right: the answer is added to that call, in Maria's row. Needs unshare. (CONTROL: the storage is not filled.)"""
 
-import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, send
 from phones import call_for_help, fill_disk, walk_up
-from rig import (
-    app,
-    finish,
-    lines,
-    send,
-    until,
-)
+from rig import CONTROL, finish, until
 
 quay, phone = walk_up()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 
 call_for_help(phone, "The roof is off")
 assert until(lambda: lines("maria", "calls"), 60), phone.words()
-assert os.environ.get("CONTROL") or "temporary identity" in phone.words(), phone.words()
+assert CONTROL or "temporary identity" in phone.words(), phone.words()
 [first] = lines("maria", "calls")
 assert first["call"]["name"] == "Ana", first
 app("maria", "mark", "taken", first["id"])

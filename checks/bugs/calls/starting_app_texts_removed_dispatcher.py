@@ -1,11 +1,13 @@
 """While Ana's app is closed, Luis replaces Maria as the only dispatcher. Ana's script starts her app and runs `send --emergency`, while the gateway takes
 under 2 s to answer. The text goes to Maria alone, and exits with 0. Right: Luis gets it. (CONTROL: the script doesn't start the app first.)"""
 
-import os
 import signal
 import threading
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_counts
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
@@ -15,13 +17,12 @@ resident("ana", "hall")
     harbor("region", "revoke", "--desk", "cove.toml", "Maria"),
     sign(),
 )
-for who in ["luis", "maria"]:
-    app(who, "--region", "cove/region.plan", "card")
+take_plan("luis", "maria")
 hall = node("hall")
 page("luis", 0), page("maria", 1)
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("attached_apps") == 2, 30)
+assert until(lambda: node_counts(0).get("attached_apps") == 2, 30)
 hall.send_signal(signal.SIGSTOP)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     page("ana", 2)
 threading.Timer(1.5, hall.send_signal, [signal.SIGCONT]).start()
 done = app("ana", "send", "--emergency", "--until", "delivered", "The water is in the house", must=False)

@@ -1,36 +1,17 @@
 """Maria takes Ana's call, and then her laptop and her gateway lose power. She starts an older backup at the hill for a while, and leaves. Her gateway
 comes back, and she is taken off the list. Right: Tom gets the call. (Control: the backup is never started.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall", "tom": "hill"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
 hall, _ = node("hall"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 60)
@@ -41,7 +22,7 @@ app("ana", "call", "The water is in the house")
 app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
 time.sleep(3)
 for each in maria, hall:
-    each.kill(), each.wait()
+    kill(each)
 if not CONTROL:
     app("spare", "restore", "maria.backup", input="correct horse\n")
     spare = attach("spare", 2)

@@ -2,27 +2,13 @@
 Right: one row for one caller. (Control: the new plan revokes nobody.)"""
 
 import json
-import os
 import socket
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 
 
 def ask(who, command):

@@ -4,30 +4,27 @@ from before the call. Right: the call is new in his queue. (Control: nobody mark
 import os
 import time
 
-from desks import attach, queue_with_holders
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue_with_holders
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0))
-for name in ("maria", "dev"):
-    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "dev"):
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall", "dev": "hall"})
 resident("ana", "hall")
-node("hall")
-assert until(lambda: node_status(0), 60)
+start_node("hall", 0, within_s=60)
 maria, dev = attach("maria", 0), attach("dev", 1)
 app("dev", "backup", "dev.backup", input="correct horse\n")
 app("ana", "call", "The water is in the house")
 assert until(lambda: lines("maria", "calls") and lines("dev", "calls"), 30)
-for mark in [] if os.environ.get("CONTROL") else ["taken", "new"]:
+for mark in [] if CONTROL else ["taken", "new"]:
     app("maria", "mark", mark, lines("maria", "calls")[0]["id"])
     time.sleep(4)
-maria.terminate(), maria.wait()
+stop(maria)
 time.sleep(3)
 assert [row[1] for row in queue_with_holders("dev")] == ["shown"]
-dev.kill(), dev.wait()
+kill(dev)
 app("spare", "restore", "dev.backup", input="correct horse\n")
 attach("spare", 2)
 until(lambda: queue_with_holders("spare"), 40)

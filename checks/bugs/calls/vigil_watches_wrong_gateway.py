@@ -4,34 +4,30 @@ The farm never restarts, and Pat's desk is staffed. Right: the farm sends the ca
 import os
 import time
 
-from desks import attach, queue
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, region, resident, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_counts
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, stop, until
 
 NAMES = ["farm", "hall", "hill", "quay"]
 DESKS = {"maria": "hall", "pat": "quay"}
-PLACE = "hall" if os.environ.get("CONTROL") else "hill"
+PLACE = "hall" if CONTROL else "hill"
 region(*[gateway(name, i) for i, name in enumerate(NAMES)], *[link(name, "farm") for name in NAMES[1:]])
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "farm")
 place, maria = node(PLACE), attach("maria", 0)
 for name in set(NAMES) - {PLACE}:
     node(name)
-assert until(
-    lambda: all((node_status(i) or {"node": {}})["node"].get("reachable_nodes") == 4 for i in range(4)), 60
-)
+assert until(lambda: all(node_counts(i).get("reachable_nodes") == 4 for i in range(4)), 60)
 attach("pat", 1)
 ana = attach("ana", 2)
 time.sleep(5)
 app("ana", "call", "The water is in the house")
 time.sleep(3)
-ana.terminate(), ana.wait()
+stop(ana)
 assert queue("maria") and not queue("pat") and lines("maria", "status")[0]["gateway"] == PLACE
 for each in place, maria:
-    each.kill(), each.wait()
+    kill(each)
 until(lambda: time.sleep(2) or queue("pat"), int(os.environ.get("WAIT", 190)))
 finish(bool(queue("pat")), "Pat has the call", f"Pat has {queue('pat')}")

@@ -2,39 +2,19 @@
 goes down as the hill comes back, and Dev sees the call for a moment. Both gateways are up again before Maria ends her shift. Right: the closed call is
 not new at Tom's desk. (Control: Dev doesn't look.)"""
 
-import os
 import time
 
-from desks import attach, queue
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    sign,
-    stop,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL")
-
+from apps import app, lines, resident
+from desks import appoint_desks, attach, queue
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 DESKS = {"maria": "hall", "dev": "hall", "tom": "hill"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "hall")
-hill = node("hill")
-assert until(lambda: node_status(1), 60)
+hill = start_node("hill", 1, within_s=60)
 stop(attach("dev", 0))
 hall = node("hall")
 assert until(lambda: (status := node_status(0)) and status["node"]["reachable_nodes"] == 2, 60)

@@ -2,11 +2,13 @@
 That dispatcher comes back, and sees her name on the call. Right: no name. (Control: they were on shift throughout.)"""
 
 import json
-import os
 import socket
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 
 
 def ask(who, command):
@@ -19,8 +21,7 @@ def ask(who, command):
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 for name in ("maria", "tom"):
     harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 resident("ana", "quay")
 node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 10)
@@ -30,13 +31,13 @@ time.sleep(4)
 page("ana", 2)
 ask("ana", {"do": "share_name", "is_shared": True})  # The box in Settings.
 time.sleep(6)
-if not os.environ.get("CONTROL"):
-    tom.terminate(), tom.wait()
+if not CONTROL:
+    stop(tom)
 ask("ana", {"do": "share_name", "is_shared": False})
 time.sleep(6)
 app("ana", "call", "--without-name", "My neighbour is hitting his wife")
 time.sleep(2)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     page("tom", 3)
 assert until(lambda: lines("tom", "calls"), 60)
 time.sleep(10)

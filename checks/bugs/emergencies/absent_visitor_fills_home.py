@@ -4,7 +4,10 @@ home gateway to everybody's texts. In the control she was last at home."""
 import os
 import time
 
-from rig import app, finish, gateway, link, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 
 def fast(a, b):
@@ -22,13 +25,11 @@ ana, cai, dee = (resident(who, "quay") for who in ("ana", "cai", "dee"))
 friends = ["ben", "eve", "fay"]
 for who in friends:
     resident(who, "hill")
-names = ["quay", "shelter"] if os.environ.get("CONTROL") else ["shelter", "quay"]
+names = ["quay", "shelter"] if CONTROL else ["shelter", "quay"]
 node(names[0])
 assert until(lambda: app("ana", "status", must=False).returncode == 0, 30)
 node(names[1]), node("hill")
-assert until(
-    lambda: all((node_status(i) or {"node": {}})["node"].get("reachable_nodes") == 3 for i in range(3)), 30
-)
+assert until(lambda: all(node_counts(i).get("reachable_nodes") == 3 for i in range(3)), 30)
 page("cai", 0), page("dee", 1)
 assert send("cai", dee, "Before")
 photos = 0

@@ -2,25 +2,13 @@
 staffed desk. She calls. Her app counts isle as connected and stays, so the call waits for tomorrow. Right: it moves, and the desk shows the call.
 Needs nftables. (CONTROL: isle has no satellite.)"""
 
-import os
 import subprocess
 import time
 
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from apps import app, lines, page, resident
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region, sign
+from rig import BASE, CONTROL, finish, harbor, kill, until
 
 daily = (
     link("isle", "hall").replace('"wifi"', '"satellite"')
@@ -34,22 +22,19 @@ region(
     link("isle", "pier"),
     link("pier", "hall"),
     link("hall", "hill"),
-    "" if os.environ.get("CONTROL") else daily,
+    "" if CONTROL else daily,
 )
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("maria", "--region", "cove/region.plan", "card"), resident("ana", "isle")
 # With pier gone, these ports serve only the satellite, which is below the horizon.
 ports = f"{{ {BASE}, {BASE + 6} }}"
 node("isle"), node("hall"), node("hill")
 pier = node("pier")
-assert until(
-    lambda: all((node_status(i) or {"node": {}})["node"].get("reachable_nodes") == 4 for i in (0, 2)), 60
-)
+assert until(lambda: all(node_counts(i).get("reachable_nodes") == 4 for i in (0, 2)), 60)
 page("maria", 0), page("ana", 1)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "isle", 60)
-pier.kill(), pier.wait()
+kill(pier)
 subprocess.run(
     [
         "nft",

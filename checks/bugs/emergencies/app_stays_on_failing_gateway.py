@@ -2,12 +2,14 @@
 Her text should be saved and delivered, as it is when her home is switched off (the control). Needs unshare, mount and ip."""
 
 import atexit
-import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, kill, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
@@ -18,9 +20,9 @@ quay, hill = node("quay"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well")
-quay.kill(), quay.wait()
+kill(quay)
 subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     node("quay")
 time.sleep(45)
 send("ana", ben, "The road is open", "waiting")

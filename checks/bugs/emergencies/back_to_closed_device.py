@@ -4,25 +4,27 @@ The phone should show his text, or else say that the identity is in use elsewher
 import os
 import time
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, friends, lines, page, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay")
 phone, bens = page("ana", 0), page("ben", 1)
 assert send("ana", "ben", "Hello") and send("ben", "ana", "Hello to you")
 time.sleep(3)
 app("ana", "backup", "ana.backup", input="correct horse battery\n")
-phone.terminate(), phone.wait()
-if not os.environ.get("CONTROL"):
+stop(phone)
+if not CONTROL:
     app("laptop", "restore", "ana.backup", input="correct horse battery\n")
     laptop = page("laptop", 2)
     assert send("laptop", "ben", "I am on my laptop")
     for n in range(3):
         assert send("ben", "ana", f"To the laptop {n}")
         time.sleep(2)
-    laptop.terminate(), laptop.wait()
+    stop(laptop)
 page("ana", 3)
 assert until(lambda: node_status(0)["node"]["attached_apps"] == 2, 30)
 assert send("ana", "ben", "Back on my phone", "saved")
@@ -30,7 +32,7 @@ time.sleep(3)
 assert send("ben", "ana", "The bridge is out, stay home", "saved", 20, "--emergency")
 time.sleep(float(os.environ.get("STAY", 10)))
 said = lines("ben", "list", "ana")[-1]["state"]
-bens.terminate(), bens.wait()
+stop(bens)
 
 
 def shown():

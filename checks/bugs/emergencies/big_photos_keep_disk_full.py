@@ -7,7 +7,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
@@ -29,7 +32,7 @@ def photo(who, to, size):
     app(who, "send", "--to", to, "--file", "photo.jpg", "--timeout-s", 60)
 
 
-size = 100_000 if os.environ.get("CONTROL") else 400_000
+size = 100_000 if CONTROL else 400_000
 for _ in range(4):  # Each round fills one of the store's files.
     photo("ana", ben, 2_020_000 - size)
     photo("cai", zoe, size)
@@ -40,7 +43,7 @@ assert until(lambda: sum(m["state"] == "received" for m in lines("ben", "list", 
 time.sleep(5)
 is_saved = send("cai", zoe, "The road is open", "saved", 45)
 if not is_saved:
-    quay.terminate(), quay.wait()
+    stop(quay)
     start()
     time.sleep(25)  # For a moment it saves again, until Ben has had the same photos once more.
     is_saved = send("cai", zoe, "Is it?", "saved", 30)

@@ -4,26 +4,15 @@ refused, for good, although a later call goes at once. Right: a desk shows it, a
 import base64
 import os
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0, storage_mib=0.25), gateway("quay", 1), link("hall", "quay"))
 desk = resident("desk", "quay")
 harbor("region", "desk", "cove.toml", "Desk", desk), harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 node("hall"), node("quay")
 assert until(lambda: node_status(0) and node_status(1), 20)
 resident("ana", "hall")
@@ -37,7 +26,7 @@ for i, size in enumerate([5000] * 14 + [300] * 3 + [10] * 2):
         pass
 assert send("writer0", ben, "help", "saved", 20, "--emergency"), "emergencies have room"
 
-for i in range(2 if os.environ.get("CONTROL") else 10):
+for i in range(2 if CONTROL else 10):
     assert send("ana", ben, f"come quickly {i}", "delivered", 20, "--emergency")
 app("ana", "call", "--until", "waiting", "my father has stopped breathing")
 

@@ -4,21 +4,11 @@ calls. Her app won't leave quay until they have all gone up, so the call waits f
 import os
 import time
 
+from apps import app, lines, page, resident, take_plan
+from nodes import node, node_counts
 from proxies import FarWifi
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 # Quay's only neighbour, pier, is dead.
 region(
@@ -31,20 +21,19 @@ region(
     link("hall", "hill"),
 )
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria")
 wifi = FarWifi(bytes_per_s=50_000)
 resident("ana", "quay"), app("ana", "add", resident("ben", "hill"))
 node("quay"), node("hall"), node("hill")
 pier = node("pier")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 4, 60)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 4, 60)
 page("maria", 0), page("ana", 1)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 60)
-for _ in range(0 if os.environ.get("CONTROL") else 3):
+for _ in range(0 if CONTROL else 3):
     open("photo.jpg", "wb").write(os.urandom(2_500_000))
     app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "waiting")
-pier.kill(), pier.wait()
+kill(pier)
 time.sleep(3)
 start = time.monotonic()
 app("ana", "call", "--until", "waiting", "The water is in the house")

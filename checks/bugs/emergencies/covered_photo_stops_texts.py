@@ -7,14 +7,16 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish
 
 region(gateway("quay", 0))
 data = TMP + "/cove/nodes/quay/data"
 ana, ben, cai, dee = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee"))
-node("quay")
-assert until(lambda: node_status(0), 30)
-open("roof.bin", "wb").write(os.urandom(1_000_000 if os.environ.get("CONTROL") else 3_000_000))
+start_node("quay", 0, within_s=30)
+open("roof.bin", "wb").write(os.urandom(1_000_000 if CONTROL else 3_000_000))
 app("cai", "send", "--to", dee, "--file", "roof.bin")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4400k", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])

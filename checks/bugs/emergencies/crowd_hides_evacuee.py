@@ -8,23 +8,11 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status, start_node
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 CROWD = int(os.environ.get("CROWD", 400))
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
@@ -52,10 +40,9 @@ page("ben", 0)
 with socket.socket(socket.AF_UNIX) as script:
     script.connect("ben/app.sock")
     script.sendall(json.dumps({"do": "add_gateway", "address": f"127.0.0.1:{BASE + 1}"}).encode() + b"\n")
-    assert until(lambda: (node_status(0) or {"node": {}})["node"].get("attached_apps"), 60)
-node("shelter")
-assert until(lambda: node_status(1), 10)
-crowd = [] if os.environ.get("CONTROL") else [name for name in names if name != ana]
+    assert until(lambda: node_counts(0).get("attached_apps"), 60)
+start_node("shelter", 1, within_s=10)
+crowd = [] if CONTROL else [name for name in names if name != ana]
 assert all(pool.map(lambda name: until(lambda: app(name, "status", must=False).returncode == 0, 60), crowd))
 page(ana, 1)
 assert (

@@ -3,37 +3,20 @@ farm. Ben is at the mill, one radio hop from her. His emergency should reach her
 (CONTROL: the region has 3 gateways and not 16. They are out of reach either way.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
 from line import keep_apps_where_they_are
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from nodes import node, node_counts, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, until
 
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 trunk, towns = (
     modem(channel="trunk", device="/dev/ttyUSB1"),
-    [f"town{n}" for n in range(3 if os.environ.get("CONTROL") else 16)],
+    [f"town{n}" for n in range(3 if CONTROL else 16)],
 )
 region(
     gateway("farm", 0, kind="radio") + radio,
@@ -48,7 +31,7 @@ ana, ben = resident("ana", "mast"), resident("ben", "mill")
 
 
 def attached(i):
-    return (node_status(i) or {"node": {}})["node"].get("attached_apps")
+    return node_counts(i).get("attached_apps")
 
 
 node("farm"), page("ana", 0)

@@ -8,14 +8,13 @@ import shutil
 import time
 
 from phones import Prepared
-from rig import finish, harbor
+from regions import sign
+from rig import CONTROL, finish, harbor
 
-CONTROL = os.environ.get("CONTROL")
 phone = Prepared()
 
 
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 harbor("site", "cove/region.plan", "new")
 [old] = glob.glob("www/service-*.js")
 assert not os.path.exists(old.replace("www", "new"))

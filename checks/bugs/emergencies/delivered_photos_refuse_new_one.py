@@ -4,7 +4,10 @@
 import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(
     gateway("quay", 0),
@@ -15,12 +18,12 @@ region(
 )
 ana, ben = resident("ana", "quay"), resident("ben", "farm")
 node("quay"), node("hill")
-assert until(lambda: (node_status(1) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(1).get("reachable_nodes") == 2, 30)
 page("ana", 0), page("ben", 1)
 assert until(lambda: lines("ben", "status")[0]["gateway"] == "hill", 60)
 time.sleep(45)  # Until his home counts as gone.
 assert send("ana", ben, "Are you safe?", "delivered", 90)
-for _ in range(0 if os.environ.get("CONTROL") else 2):
+for _ in range(0 if CONTROL else 2):
     open("photo.jpg", "wb").write(os.urandom(2_000_000))
     app("ana", "send", "--to", ben, "--file", "photo.jpg", "--until", "delivered", "--timeout-s", 60)
 time.sleep(10)

@@ -3,16 +3,18 @@ emergencies. None may be refused while over half of the quota is free. In the co
 
 import os
 
-from rig import app, finish, gateway, node, node_status, page, region, resident, until
+from apps import app, page, resident
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
 ana, ben, cai, dee, eve = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee", "eve"))
-node("quay")
-assert until(lambda: node_status(0), 10)
+start_node("quay", 0, within_s=10)
 page("ana", 0), page("ben", 1)
 for who, to, size in (
     [("cai", dee, 6_500_000)] * 3
-    + [("eve" if os.environ.get("CONTROL") else "ana", dee, 2_400_000)] * 3
+    + [("eve" if CONTROL else "ana", dee, 2_400_000)] * 3
     + [("ben", dee, 2_400_000)]
 ):
     open("photo.bin", "wb").write(os.urandom(size))

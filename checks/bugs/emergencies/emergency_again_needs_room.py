@@ -3,26 +3,14 @@ read-only, and where the recipient is. It should pass through memory like any em
 the move. Needs unshare, mount and ip."""
 
 import atexit
-import os
 import signal
 import subprocess
 
 import isolated  # noqa: F401
-from rig import (
-    CHILDREN,
-    TMP,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CHILDREN, CONTROL, TMP, finish, kill, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
@@ -33,19 +21,19 @@ quay, hill = node("quay"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well")
-hill.kill(), hill.wait()
+kill(hill)
 CHILDREN[-1].send_signal(signal.SIGSTOP)  # Ben's phone sleeps through the outage.
 subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert send("ana", ben, "The roof is off", "saved", 10, "--emergency")
-quay.kill(), quay.wait()
+kill(quay)
 CHILDREN[-1].send_signal(signal.SIGCONT)
 node("hill")
 assert until(lambda: all(lines(who, "status")[0]["gateway"] == "hill" for who in ("ana", "ben")), 60)
 send(
     "ana",
     ben,
-    "The roof is off" if os.environ.get("CONTROL") else "Did you get that?",
+    "The roof is off" if CONTROL else "Did you get that?",
     "waiting",
     5,
     "--emergency",

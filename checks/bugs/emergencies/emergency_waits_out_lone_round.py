@@ -1,12 +1,14 @@
 """Ana's app leaves the quay, which is cut off, for the hall. Over a minute later the quay is back and the hall is cut off, and she sends an emergency.
 Right: her app looks at the quay when that is 30 s old. (CONTROL: the quay was off at first, so her app has not found it cut off.)"""
 
-import os
 import time
 
+from apps import lines, resident, send
 from desks import attach
 from line import keep_apps_where_they_are
-from rig import finish, gateway, lines, link, node, region, resident, send, until
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(
     gateway("quay", 0),
@@ -24,17 +26,17 @@ for i in range(5):
     node(f"far{i}")
 attach("ben", 1)
 keep_apps_where_they_are(*range(10, 15))
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     node("quay"), attach("ana", 0)
 node("hall")
 west = node("west")
-if os.environ.get("CONTROL"):
+if CONTROL:
     attach("ana", 0), node("quay")
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "hall", 90)
 time.sleep(70)
 node("east")
 time.sleep(5)
-west.kill(), west.wait()
+kill(west)
 time.sleep(2)
 start = time.monotonic()
 assert send("ana", ben, "The water is rising", "delivered", 150, "--emergency")

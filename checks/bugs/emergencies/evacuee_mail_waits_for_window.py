@@ -1,16 +1,17 @@
 """Ana's island has a daily link, and its gateway is gone. Ben sends her an emergency a few seconds before she comes ashore and attaches
 at his own gateway. She should get it at once, as she does if she attaches first (the control), and not in a day or two."""
 
-import os
 import time
 
-from rig import finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 daily = f"every_s = 86400\nfor_s = 600\noffset_s = {(int(time.time()) + 20 * 3600) % 86400}\n"
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle").replace('"wifi"', '"satellite"') + daily)
 ana, ben = resident("ana", "isle"), resident("ben", "quay")
-node("quay")
-assert until(lambda: node_status(0), 10)
+start_node("quay", 0, within_s=10)
 page("ben", 1)
 
 
@@ -18,9 +19,9 @@ def arrive():
     return page("ana", 0) and until(lambda: node_status(0)["node"]["attached_apps"] == 2, 30)
 
 
-assert not os.environ.get("CONTROL") or arrive()
+assert not CONTROL or arrive()
 assert send("ben", ana, "Dad is hurt, come to the clinic", "saved", 20, "--emergency")
-assert os.environ.get("CONTROL") or arrive()
+assert CONTROL or arrive()
 assert send("ben", ana, "Did you get that?", "saved")
 
 

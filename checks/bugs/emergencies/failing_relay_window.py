@@ -7,7 +7,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, kill, until
 
 rate = os.environ.get("RATE", "256_000")
 count = int(os.environ.get("CALLERS", 8))
@@ -33,8 +36,8 @@ quay, mast, hill = node("quay"), node("mast"), node("hill")
 assert until(lambda: node_status(0) and node_status(2), 10)
 page("ben", 0)
 assert send(callers[0], ben, "All well")
-if not os.environ.get("CONTROL"):
-    mast.kill(), mast.wait()
+if not CONTROL:
+    kill(mast)
     subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
     mast = node("mast")
     time.sleep(3)

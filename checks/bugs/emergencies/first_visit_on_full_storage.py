@@ -1,44 +1,26 @@
 """Ana has never used the app, and her phone's storage is really full, but for 100 kB. She opens a gateway's page, gives her name, and calls for help. She
 reloads and tries again if that fails. Right: the desk has the call. Needs unshare. (CONTROL: the storage is not filled.)"""
 
-import atexit
-import os
-import subprocess
 import time
 
 import isolated  # noqa: F401
+from apps import lines, page
+from browser import Browser
+from desks import appoint_desks
+from full_device import mount_device
+from nodes import start_node
 from phones import fill_disk
-from rig import (
-    BASE,
-    TMP,
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("quay", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
-node("quay")
-assert until(lambda: node_status(0), 30)
+appoint_desks({"maria": "quay"})
+start_node("quay", 0, within_s=30)
 page("maria", 0)
-os.mkdir("device")
-subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "none", "device"], check=True)
-atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+mount_device("300m")
 phone = Browser("device/phone", f"http://127.0.0.1:{BASE + 1}/poster")
 time.sleep(8)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 
 said = []

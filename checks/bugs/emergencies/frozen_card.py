@@ -9,7 +9,10 @@ if not os.environ.get("HR_ISOLATED"):
     os.execvpe("unshare", ["unshare", "-nm", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
 import atexit
 
-from rig import TMP, finish, gateway, node, node_status, page, region, resident, send, until
+from apps import page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, kill, until
 
 
 def run(*words):
@@ -28,7 +31,7 @@ quay = node("quay")
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well")
 assert os.path.ismount(data)
-is_control = bool(os.environ.get("CONTROL"))
+is_control = CONTROL
 
 
 def freeze(flag):
@@ -46,7 +49,7 @@ got = {"passes at once": call("Help")}
 got["is listed"] = is_control or bool(until(lambda: node_status(0)["problems"], 60))
 got["passes later"] = call("Help again")
 freeze("-u")
-quay.kill(), quay.wait()
+kill(quay)
 freeze("-f")
 node("quay")
 got["passes after a restart"] = bool(until(lambda: node_status(0), 60)) and call("Help once more")

@@ -6,21 +6,23 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])
 ana, ben, cai, zoe = (resident(who, "quay") for who in ("ana", "ben", "cai", "zoe"))
-quay = node("quay")
-assert until(lambda: node_status(0), 10)
+quay = start_node("quay", 0, within_s=10)
 page("ana", 0), page("cai", 2)
 for n in range(200):
     open("photo.jpg", "wb").write(os.urandom(200_000))
     if app("ana", "send", "--to", ben, "--file", "photo.jpg", "--timeout-s", 5, must=False).returncode:
         break
-    if not os.environ.get("CONTROL") and not send("cai", zoe, f"Where are you? {n}", "saved", 5):
+    if not CONTROL and not send("cai", zoe, f"Where are you? {n}", "saved", 5):
         break
 
 
@@ -40,7 +42,7 @@ assert until(lambda: got() >= n, 60), got()
 is_saved = send("cai", ben, "The road is open", "saved", 120)
 first = store()
 if not is_saved:
-    quay.terminate(), quay.wait()
+    stop(quay)
     node("quay")
     is_saved = send("cai", ben, "Is it?", "saved", 90)
 finish(

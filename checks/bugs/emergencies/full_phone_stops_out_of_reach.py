@@ -1,22 +1,18 @@
 """Ana's walk-up page is open while its gateway is off. Her phone fills up, but for 100 kB, and she calls for help. The gateway then comes back.
 Right: the desk gets the call. Needs unshare. (CONTROL: the storage is not filled.)"""
 
-import os
 import time
 
 import isolated  # noqa: F401
+from apps import lines
+from nodes import node
 from phones import call_for_help, fill_disk, walk_up
-from rig import (
-    finish,
-    lines,
-    node,
-    until,
-)
+from rig import CONTROL, finish, kill, until
 
 quay, phone = walk_up()
-quay.kill(), quay.wait()
+kill(quay)
 assert until(lambda: "No gateway" in phone.words(), 60), phone.words()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 call_for_help(phone, "The roof is off")
 time.sleep(25)

@@ -7,7 +7,7 @@ import time
 
 import isolated  # noqa: F401
 from phones import SITE, Prepared, fill_disk, mount_disk
-from rig import finish, until
+from rig import CONTROL, finish, until
 
 mount_disk()
 # As for an app on the Home Screen, the browser never evicts this site's data.
@@ -17,7 +17,7 @@ open("device/phone/Default/Preferences", "w").write(json.dumps({"profile": {"con
 phone = Prepared()
 time.sleep(8)
 phone.quit()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 phone.launch()
 finish(

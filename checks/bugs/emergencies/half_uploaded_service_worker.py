@@ -3,12 +3,10 @@ one of the service worker's files, as when the host's disk is full. The phone op
 and then to every file of a new version. Right: with no internet the app still opens. (CONTROL: the uploads stop after they have emptied main.js.)"""
 
 import glob
-import os
 
 from phones import Prepared
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
-CONTROL = os.environ.get("CONTROL")
 phone = Prepared()
 
 

@@ -2,27 +2,14 @@
 His emergency should reach her there, and not wait for the window. In the control the island is far away, and so a later heir."""
 
 import json
-import os
 import socket
 import time
 
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import lines, page, resident, send
+from nodes import node, node_counts, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 daily = f"every_s = 86400\nfor_s = 600\noffset_s = {(int(time.time()) + 20 * 3600) % 86400}\n"
@@ -34,7 +21,7 @@ def fiber(a, b):
 
 region(
     gateway("home", 0),
-    gateway("isle", 1, x_km=40 if os.environ.get("CONTROL") else 1),
+    gateway("isle", 1, x_km=40 if CONTROL else 1),
     gateway("quay", 2),
     tnc,
     gateway("croft", 3, apps=None),
@@ -51,7 +38,7 @@ page("ana", 0)
 script = socket.socket(socket.AF_UNIX)
 script.connect("ana/app.sock")
 script.sendall(json.dumps({"do": "add_gateway", "address": f"127.0.0.1:{BASE + 10}"}).encode() + b"\n")
-assert until(lambda: (node_status(3) or {"node": {}})["node"].get("attached_apps"), 30)
+assert until(lambda: node_counts(3).get("attached_apps"), 30)
 node("quay"), page("ben", 1)
 time.sleep(90)  # Her home now counts as gone.
 assert lines("ana", "status")[0]["gateway"] == "croft"

@@ -3,31 +3,15 @@
 
 import os
 import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
-from rig import (
-    BASE,
-    CHILDREN,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
+from line import keep_apps_where_they_are
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CHILDREN, CONTROL, finish, until
 
 air, radio = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(
@@ -44,14 +28,9 @@ quay, mast, hill = node("quay"), node("mast"), node("hill")
 assert until(lambda: node_status(0) and node_status(1) and node_status(2), 10)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well", seconds=60)
-rule = f"tcp dport {{ {BASE + 1}, {BASE + 4}, {BASE + 7} }} tcp flags syn reject with tcp reset"  # The apps stay where they are.
-subprocess.run(
-    ["nft", "-f", "-"],
-    input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
-    text=True,
-    check=True,
-)
-fault = "error=EIO" if os.environ.get("CONTROL") else "delay_enter=900s"
+# The apps stay where they are.
+keep_apps_where_they_are(0, 1, 2)
+fault = "error=EIO" if CONTROL else "delay_enter=900s"
 CHILDREN.insert(
     0,
     subprocess.Popen(

@@ -1,19 +1,20 @@
 """A gateway's card hangs, so its syncs don't return and it can save nothing. Its status should list a problem, or say that its store is failing.
 In the control its syncs fail at once. Needs strace, which delays the syncs."""
 
-import os
 import subprocess
 import time
 
-from rig import CHILDREN, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, finish, until
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-quay = node("quay")
-assert until(lambda: node_status(0), 10)
+quay = start_node("quay", 0, within_s=10)
 page("ana", 0)
 assert send("ana", ben, "All well", "saved")
-fault = "error=EIO" if os.environ.get("CONTROL") else "delay_enter=900s"
+fault = "error=EIO" if CONTROL else "delay_enter=900s"
 CHILDREN.insert(
     0,
     subprocess.Popen(

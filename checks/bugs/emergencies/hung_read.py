@@ -7,20 +7,10 @@ import signal
 import subprocess
 import time
 
-from rig import (
-    CHILDREN,
-    HARBOR,
-    app,
-    finish,
-    gateway,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, finish, kill, stop, until
 
 region(gateway("quay", 0))
 ana, ben, cai = (resident(who, "quay") for who in ("ana", "ben", "cai"))
@@ -30,7 +20,7 @@ app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved")
 file = os.path.abspath(max(glob.glob("cove/nodes/quay/data/*.log"), key=os.path.getsize))
 hang = ["-e", "inject=preadv2:error=EAGAIN", "-e", "inject=pread64:delay_enter=600s"]
 STRACE = ["strace", "-f", "-qq", "-o", "/dev/null", "-P", file, "-e", "trace=pread64,preadv2"]
-STRACE += [] if os.environ.get("CONTROL") else hang
+STRACE += [] if CONTROL else hang
 
 
 def tracer() -> int:
@@ -54,9 +44,9 @@ assert until(tracer, 30)
 phone = page("ben", 1)
 time.sleep(5)
 while_running = passes("The water is rising")
-phone.terminate(), phone.wait()
+stop(phone)
 end_hang()
-quay.kill(), quay.wait()
+kill(quay)
 with open("quay.log", "a") as log:
     quay = subprocess.Popen([*STRACE, "-D", HARBOR, "node", "cove/nodes/quay/node.toml"], stderr=log)
 CHILDREN.append(quay)

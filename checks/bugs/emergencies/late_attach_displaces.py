@@ -1,12 +1,14 @@
 """Ben has one device. Its Wi-Fi stalls as it attaches, so the app dials again, and the first connection's last bytes arrive 15 s late.
 The app must go on getting mail, and not claim that another device has the identity. (CONTROL: those bytes never arrive.)"""
 
-import os
 import socket
 import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, friends, lines, page, send
+from nodes import start_node
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, kill, until
 
 region(gateway("quay", 0))
 path = "cove/nodes/quay/node.toml"
@@ -23,7 +25,7 @@ def carry(source, sink, stalls_at):
                 return sink.shutdown(socket.SHUT_WR)
             if stalls_at and n >= 2 and len(data) > 100:
                 stalls_at = None
-                time.sleep(9999 if os.environ.get("CONTROL") else 15)
+                time.sleep(9999 if CONTROL else 15)
             sink.sendall(data)
     except OSError:
         pass
@@ -36,10 +38,8 @@ def accept(server):
         threading.Thread(target=carry, args=[far, near, None], daemon=True).start()
 
 
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
-node("quay")
-assert until(lambda: node_status(0), 10)
+ana, ben = friends("quay", "quay")
+start_node("quay", 0, within_s=10)
 threading.Thread(target=accept, args=[socket.create_server(("127.0.0.1", BASE + 1))], daemon=True).start()
 page("ana", 0)
 assert until(lambda: app("ana", "status", must=False).returncode == 0, 10)
@@ -48,7 +48,7 @@ first = page("ben", 1)
 time.sleep(25)
 is_delivered = send("ana", "ben", "The roof is off", "delivered", 40, "--emergency")
 says = lines("ben", "status")[0]["network"]["text"]
-first.kill(), first.wait(), page("ben", 2)
+kill(first), page("ben", 2)
 time.sleep(5)
 finish(
     is_delivered,

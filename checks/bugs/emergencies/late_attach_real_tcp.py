@@ -1,18 +1,18 @@
 """Ben has one device. Its Wi-Fi drops every packet for 8.5 s, from the moment that the app proves its key, and TCP does the rest.
 The app must get mail afterwards. Needs unshare, ip and nft. (CONTROL: the Wi-Fi is out for 4 s.)"""
 
-import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import friends, lines, page, send
+from nodes import start_node
+from regions import gateway, region
+from rig import BASE, CONTROL, finish
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
-node("quay")
-assert until(lambda: node_status(0), 10)
+ana, ben = friends("quay", "quay")
+start_node("quay", 0, within_s=10)
 # The proof is the app's first packet of 160 to 200 bytes. Its request for the WebSocket is longer.
 subprocess.run(
     ["nft", "-f", "-"],
@@ -20,7 +20,7 @@ subprocess.run(
     text=True,
     input=f"""table ip wifi {{
     set once {{ type ipv4_addr; flags dynamic; }}
-    set out {{ type ipv4_addr; flags dynamic, timeout; timeout {4000 if os.environ.get("CONTROL") else 8500}ms; }}
+    set out {{ type ipv4_addr; flags dynamic, timeout; timeout {4000 if CONTROL else 8500}ms; }}
     chain air {{
         type filter hook input priority 0;
         tcp dport {BASE + 1} ip length 160-200 ip saddr != @once add @once {{ ip saddr }} add @out {{ ip saddr }}

@@ -8,7 +8,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 region(gateway("quay", 0))
 os.mkdir(disk := TMP + "/disk"), os.mkdir(data := TMP + "/cove/nodes/quay/data")
@@ -34,11 +37,11 @@ open("photo.jpg", "wb").write(os.urandom(2_000_000))
 app("ana", "send", "--to", ben, "--file", "photo.jpg", "--timeout-s", 60)
 assert send("ana", ben, "The road is open", "saved")
 subprocess.run("cat /dev/zero > disk/other", shell=True, stderr=subprocess.DEVNULL)
-quay.terminate(), quay.wait()
-if not os.environ.get("CONTROL"):
+stop(quay)
+if not CONTROL:
     subprocess.run(["umount", data], check=True)
 quay = start()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     mount()
 page("ben", 1)
 

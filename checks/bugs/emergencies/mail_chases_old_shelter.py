@@ -2,12 +2,14 @@
 The home holds the text, and should hand it to her. In the control the shelter's card works. Needs unshare, mount and ip."""
 
 import atexit
-import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, kill, until
 
 region(gateway("quay", 0), gateway("shelter", 1), link("quay", "shelter"))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
@@ -17,11 +19,11 @@ atexit.register(subprocess.run, ["umount", "-l", card])
 shelter = node("shelter")
 assert until(lambda: app("ana", "status", must=False).returncode == 0, 30)
 time.sleep(1)
-shelter.kill(), shelter.wait()
-if not os.environ.get("CONTROL"):
+kill(shelter)
+if not CONTROL:
     subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
 node("shelter"), node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 page("ben", 1)
 time.sleep(3)
 assert send("ben", ana, "Come home, the water is down", "saved")

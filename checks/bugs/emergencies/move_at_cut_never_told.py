@@ -2,33 +2,16 @@
 An emergency for her should follow her. Needs unshare, ip and nft. (CONTROL: she attaches once the cut has been noticed.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
 from line import keep_apps_where_they_are
+from nodes import node, node_counts, node_status
 from proxies import Cable
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, stop, until
 
 air, radio, wire = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}"), Cable(BASE + 3, BASE + 13)
 region(
@@ -41,23 +24,19 @@ ana, ben = resident("ana", "quay"), resident("ben", "quay")
 node("quay"), node("hill")
 
 
-def counts(i):
-    return (node_status(i) or {"node": {}})["node"]
-
-
-assert until(lambda: counts(0).get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
 phone, _ = page("ana", 0), page("ben", 1)
 assert send("ben", ana, "All well", seconds=60) and send("ana", ben, "Here too", seconds=60)
 time.sleep(3)
-phone.terminate(), phone.wait()
+stop(phone)
 keep_apps_where_they_are(0)  # Quay's Wi-Fi is out of her reach now.
 wire.is_up, cut = False, time.monotonic()
-if os.environ.get("CONTROL"):
-    assert until(lambda: counts(1)["reachable_nodes"] == 1, 30)
+if CONTROL:
+    assert until(lambda: node_counts(1)["reachable_nodes"] == 1, 30)
 page("ana", 0)
-assert until(lambda: counts(1)["attached_apps"], 30)
+assert until(lambda: node_counts(1)["attached_apps"], 30)
 attached = time.monotonic() - cut
-assert until(lambda: counts(1)["reachable_nodes"] == 1, 30)
+assert until(lambda: node_counts(1)["reachable_nodes"] == 1, 30)
 time.sleep(20)
 assert send("ben", ana, "Leave the quay road", "saved", 20, "--emergency")
 start = time.monotonic()
@@ -68,6 +47,6 @@ is_shown = until(
 finish(
     is_shown,
     "the emergency is shown within 200 s",
-    f"shown={bool(is_shown)} after {time.monotonic() - start:.0f} s; she attached {attached:.1f} s after the cut; hill counts {counts(1)['counts']}; "
-    f"quay has {counts(0)['in_mailboxes']} in mailboxes, and problems {node_status(0)['problems']}",
+    f"shown={bool(is_shown)} after {time.monotonic() - start:.0f} s; she attached {attached:.1f} s after the cut; hill counts {node_counts(1)['counts']}; "
+    f"quay has {node_counts(0)['in_mailboxes']} in mailboxes, and problems {node_status(0)['problems']}",
 )

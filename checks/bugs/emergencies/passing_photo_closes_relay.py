@@ -5,7 +5,10 @@ In the control she sends two videos."""
 import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(
     gateway("quay", 0),
@@ -17,11 +20,11 @@ region(
 ana = resident("ana", "quay")
 ben, *absent = (resident(who, "isle") for who in ("ben", "cai", "dee", "eve"))
 node("quay"), node("isle"), node("ridge")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 3, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 3, 30)
 page("ana", 0), page("ben", 1)
 assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ana", "ben")] == ["quay", "isle"], 60)
 assert send("ana", ben, "All well")
-for card in absent[: 2 if os.environ.get("CONTROL") else 3]:
+for card in absent[: 2 if CONTROL else 3]:
     open("roof.mp4", "wb").write(os.urandom(7_000_000))
     app("ana", "send", "--to", card, "--file", "roof.mp4")
     time.sleep(2)

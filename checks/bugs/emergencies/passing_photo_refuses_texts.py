@@ -5,13 +5,16 @@ import os
 import signal
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0), gateway("isle", 1, storage_mib=16), link("quay", "isle"))
 ana = resident("ana", "quay")
 ben, dee, eve = (resident(who, "isle") for who in ("ben", "dee", "eve"))
 node("quay"), node("isle")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 page("ana", 0), page("eve", 2)
 phone = page("ben", 1)
 assert until(
@@ -20,7 +23,7 @@ assert until(
 )
 for to, size in (dee, 6_000_000), (ben, 7_000_000):
     if to == ben:
-        phone.send_signal(signal.SIGTERM if os.environ.get("CONTROL") else signal.SIGSTOP), time.sleep(1)
+        phone.send_signal(signal.SIGTERM if CONTROL else signal.SIGSTOP), time.sleep(1)
     open("roof.mp4", "wb").write(os.urandom(size))
     app("ana", "send", "--to", to, "--file", "roof.mp4")
     time.sleep(5)

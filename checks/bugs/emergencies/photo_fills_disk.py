@@ -6,7 +6,10 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, until
 
 region(gateway("quay", 0))
 data = TMP + "/cove/nodes/quay/data"
@@ -14,16 +17,15 @@ os.mkdir(data)
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])
 ana, ben, cai, dee = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee"))
-node("quay")
-assert until(lambda: node_status(0), 10)
+start_node("quay", 0, within_s=10)
 page("ana", 0), page("ben", 1), page("cai", 2)
 assert send("ana", ben, "All well")
 with open(
     data + "/another-program.log", "wb", buffering=0
 ) as other:  # It leaves 1 MB, or in the control nothing.
     room = os.statvfs(data)
-    other.write(bytes(room.f_bavail * room.f_frsize - (0 if os.environ.get("CONTROL") else 1 << 20)))
-open("roof.bin", "wb").write(os.urandom(20_000 if os.environ.get("CONTROL") else 2_000_000))
+    other.write(bytes(room.f_bavail * room.f_frsize - (0 if CONTROL else 1 << 20)))
+open("roof.bin", "wb").write(os.urandom(20_000 if CONTROL else 2_000_000))
 app(
     "cai", "send", "--to", dee, "--file", "roof.bin", "--until", "saved", "--timeout-s", 3, must=False
 )  # Dee's phone is off.

@@ -5,14 +5,9 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, resident
 from full_device import ANA, fill_and_drain_reserve, reserve, start_on_device
-from rig import (
-    app,
-    finish,
-    harbor,
-    lines,
-    resident,
-)
+from rig import finish, harbor
 
 start_on_device()
 fill_and_drain_reserve(1400000)

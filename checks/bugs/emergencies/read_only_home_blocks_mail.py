@@ -2,12 +2,14 @@
 His text should reach her, as it does when her home is switched off (the control). Needs unshare, mount and ip."""
 
 import atexit
-import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, kill, until
 
 region(
     gateway("quay", 0, apps=None), gateway("hill", 1), link("quay", "hill")
@@ -18,9 +20,9 @@ subprocess.run(["mount", "--bind", card, card], check=True)
 atexit.register(subprocess.run, ["umount", "-l", card])
 quay, hill = node("quay"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
-quay.kill(), quay.wait()
+kill(quay)
 subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     node("quay")
 page("ana", 0), page("ben", 1)
 assert until(lambda: node_status(1)["node"]["attached_apps"] == 2, 30)

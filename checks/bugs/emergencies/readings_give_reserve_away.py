@@ -9,21 +9,10 @@ import sys
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    CHILDREN,
-    HARBOR,
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, TMP, finish, kill, until
 
 WRITER = """import os, sys, time
 file = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
@@ -80,12 +69,12 @@ for _ in range(4):  # Each round fills one of the store's files.
     photo("cai", zoe, 100_000)
 CHILDREN.append(writer := subprocess.Popen([sys.executable, "-c", WRITER, data + "/other"]))
 assert until(lambda: os.statvfs(data).f_bavail == 0, 30)
-if os.environ.get("CONTROL"):
+if CONTROL:
     writer.kill()
 open("photo.jpg", "wb").write(os.urandom(20_000))
 app("cai", "send", "--to", zoe, "--file", "photo.jpg", "--timeout-s", 1, must=False)
 time.sleep(50)
-writer.kill(), writer.wait()
+kill(writer)
 left = reserve()
 page("ben", 1)
 assert until(lambda: sum(m["state"] == "received" for m in lines("ben", "list", ana)) == 4, 60)

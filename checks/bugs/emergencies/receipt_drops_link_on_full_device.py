@@ -3,12 +3,9 @@ That program ends, with about 1.5 MB of the reserve left. She sends an emergency
 is in reach and that messages wait on the device. Needs unshare and ip. (CONTROL: no other program writes.)"""
 
 import isolated  # noqa: F401
+from apps import lines, send
 from full_device import ANA, fill_and_drain_reserve, reserve, start_on_device
-from rig import (
-    finish,
-    lines,
-    send,
-)
+from rig import finish
 
 start_on_device()
 fill_and_drain_reserve(3 << 19)

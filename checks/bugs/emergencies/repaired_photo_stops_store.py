@@ -9,16 +9,18 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, until
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
 os.mkdir(data := f"{TMP}/cove/nodes/hall/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=7m", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])
 ana, ben, eve = resident("ana", "quay"), resident("ben", "quay"), resident("eve", "hall")
-node("hall")
-assert until(lambda: node_status(1), 30)
-assert send("ben", eve if os.environ.get("CONTROL") else ana, "I'm at the hall", "saved", 60)
+start_node("hall", 1, within_s=30)
+assert send("ben", eve if CONTROL else ana, "I'm at the hall", "saved", 60)
 quay = node("quay")
 assert until(lambda: (status := node_status(0)) and status["node"]["reachable_nodes"] == 2, 30)
 phone, _ = page("ana", 0), page("eve", 1)

@@ -8,10 +8,13 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, until
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-for name, size in (("quay", "4400k"), ("hall", "30m" if os.environ.get("CONTROL") else "7m")):
+for name, size in (("quay", "4400k"), ("hall", "30m" if CONTROL else "7m")):
     os.mkdir(data := f"{TMP}/cove/nodes/{name}/data")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=" + size, "card", data], check=True)
     atexit.register(subprocess.run, ["umount", "-l", data])

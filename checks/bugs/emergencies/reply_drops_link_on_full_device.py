@@ -5,12 +5,9 @@ is in reach. Needs unshare and ip. (CONTROL: no other program writes.)"""
 import time
 
 import isolated  # noqa: F401
+from apps import lines, send
 from full_device import ANA, fill_and_drain_reserve, reserve, start_on_device
-from rig import (
-    finish,
-    lines,
-    send,
-)
+from rig import finish
 
 start_on_device()
 fill_and_drain_reserve(1 << 20)

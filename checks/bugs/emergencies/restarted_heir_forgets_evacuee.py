@@ -1,35 +1,19 @@
 """Home is dead, and Ana shelters at hill. Her heir, shed, has heard that by link, and her mail arrives. The link is cut, which leaves the radio, and her mail
 still arrives. Then shed restarts with its disk whole. An emergency for her should arrive as before. Needs unshare, ip and nft. (CONTROL: no restart.)"""
 
+import json
 import os
 import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-import json
 import time
 
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
 from line import keep_apps_where_they_are
+from nodes import node, node_counts, node_status
 from proxies import Cable
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, stop, until
 
 air, radio, wire = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}"), Cable(BASE + 6, BASE + 13)
 region(
@@ -45,27 +29,23 @@ dee = resident("dee", "hill")
 hill, shed = node("hill"), node("shed")
 
 
-def counts(i):
-    return (node_status(i) or {"node": {}})["node"]
-
-
-assert until(lambda: counts(1).get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
+assert until(lambda: node_counts(1).get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
 time.sleep(45)  # Quay never starts, and now counts as gone.
 keep_apps_where_they_are(1)
 page("ana", 0)
-assert until(lambda: counts(2).get("attached_apps"), 60)
+assert until(lambda: node_counts(2).get("attached_apps"), 60)
 subprocess.run(["nft", "flush", "ruleset"], check=True), keep_apps_where_they_are(2)
 phone = page("ben", 1)
 assert send("ben", ana, "Are you safe?", seconds=120)
 time.sleep(10)
 wire.is_up = False
-assert until(lambda: counts(1)["reachable_nodes"] == 1, 30)
+assert until(lambda: node_counts(1)["reachable_nodes"] == 1, 30)
 assert send("ben", ana, "The fiber is cut", seconds=90)
-if not os.environ.get("CONTROL"):
-    shed.terminate(), shed.wait(), time.sleep(5), node("shed")
+if not CONTROL:
+    stop(shed), time.sleep(5), node("shed")
 page("cai", 2)
 assert until(lambda: send("cai", dee, "Does the radio work?", "saved", 5), 30)
-assert until(lambda: counts(2)["in_mailboxes"], 60)
+assert until(lambda: node_counts(2)["in_mailboxes"], 60)
 assert send("cai", ana, "Leave the quay road", "saved", 30, "--emergency")
 start = time.monotonic()
 is_shown = until(
@@ -75,5 +55,5 @@ is_shown = until(
 finish(
     is_shown,
     "the emergency is shown within 120 s",
-    f"shown={bool(is_shown)} after {time.monotonic() - start:.0f} s; shed has {counts(1)['in_mailboxes']} in mailboxes, counts {counts(1)['counts']}, and problems {node_status(1)['problems']}",
+    f"shown={bool(is_shown)} after {time.monotonic() - start:.0f} s; shed has {node_counts(1)['in_mailboxes']} in mailboxes, counts {node_counts(1)['counts']}, and problems {node_status(1)['problems']}",
 )

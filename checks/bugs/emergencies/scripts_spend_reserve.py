@@ -1,18 +1,19 @@
 """Ana's device is full, and photos wait for her. She checks her mail with `harbor app list` now and then. The photos must stay with
 the node, so that she can still send an emergency. Needs unshare and ip. (CONTROL: her app stays open meanwhile.)"""
 
-import atexit
 import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import BASE, TMP, app, finish, gateway, lines, node, page, region, resident, send, spawn
+from apps import app, lines, page, resident, send
+from full_device import mount_device
+from nodes import node
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, spawn
 
 region(gateway("quay", 0))
-os.mkdir("device")
-subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", "device"], check=True)
-atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+mount_device("32m")
 ana, ben = resident("device/ana", "quay"), resident("ben", "quay")
 app("device/ana", "add", ben), app("ben", "add", ana)
 node("quay"), page("ben", 1)
@@ -21,7 +22,7 @@ subprocess.run("cat /dev/zero > device/videos", shell=True, stderr=subprocess.DE
 for _n in range(100):
     open("photo.jpg", "wb").write(os.urandom(50_000))
     app("ben", "send", "--to", ana, "--file", "photo.jpg")
-if os.environ.get("CONTROL"):
+if CONTROL:
     spawn("ana", "app", "--folder", "device/ana", "--port", BASE + 15)
     time.sleep(2)
 for _ in range(50):

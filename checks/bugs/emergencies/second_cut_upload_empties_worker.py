@@ -3,13 +3,11 @@ It tries again, and that upload stops at the next file, service.js. Only one fil
 Right: with no internet the app still opens. (CONTROL: the phone also opens the app twice in between, while the site is whole.)"""
 
 import glob
-import os
 import time
 
 from phones import Prepared
-from rig import finish
+from rig import CONTROL, finish
 
-CONTROL = os.environ.get("CONTROL")
 phone = Prepared()
 
 

@@ -4,7 +4,10 @@ Other residents' texts should still be taken and delivered at that gateway. In t
 import os
 import time
 
-from rig import app, finish, gateway, link, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill").replace("10_000_000", "100_000_000"))
 seen = {}
@@ -18,7 +21,7 @@ for n in range(5000):  # Among 300 neighbours, two share a hint about half of th
     seen[hint] = who
 first, second = seen.pop(hint), who
 others = list(seen.values())
-os.rename(first, "ana"), os.rename(others.pop() if os.environ.get("CONTROL") else second, "zoe")
+os.rename(first, "ana"), os.rename(others.pop() if CONTROL else second, "zoe")
 os.rename(others.pop(), "cai"), os.rename(others.pop(), "dee")
 ana, dee = (app(who, "card").stdout.strip() for who in ("ana", "dee"))
 resident("ben", "hill")

@@ -5,11 +5,14 @@ import os
 import subprocess
 import time
 
-from rig import CHILDREN, HARBOR, app, finish, gateway, lines, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node_status
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, finish, stop, until
 
 region(gateway("quay", 0, storage_mib=4))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-count = 4 if os.environ.get("CONTROL") else 20
+count = 4 if CONTROL else 20
 
 
 def start():
@@ -42,7 +45,7 @@ for _ in range(count):  # Each takes one of the store's files.
     app("ana", "send", "--to", ben, "--file", "photo.jpg", "--timeout-s", 60)
 assert not node_status(0)["problems"]
 for each in phone, quay:
-    each.terminate(), each.wait()
+    stop(each)
 quay = start()
 page("ben", 1)
 

@@ -4,36 +4,25 @@ and the spare should get her mail. In the control the spare's clock is right. Ne
 import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-    wrong_clock,
-)
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node, node_counts
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 app("ana", "backup", "ana.backup", input="correct horse battery\n")
 time.sleep(15)
 node("hill")
 phone = page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "hill", 30)
 if os.environ.get("DEAD"):
-    phone.kill(), phone.wait()
+    kill(phone)
 node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 20)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 20)
 time.sleep(2)
-env = wrong_clock("+0" if os.environ.get("CONTROL") else "-40")
+env = wrong_clock("+0" if CONTROL else "-40")
 app("spare", "restore", "ana.backup", input="correct horse battery\n", env=env)
 page("spare", 1, env=env)
 time.sleep(10)

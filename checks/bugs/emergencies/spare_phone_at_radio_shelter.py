@@ -2,29 +2,15 @@
 is a day behind. Her mail should follow her there. In the control the spare's clock is right. Needs libfaketime."""
 
 import json
-import os
 import socket
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node, node_counts, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, kill, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(
@@ -50,7 +36,7 @@ def stand_by(
     script.sendall(
         json.dumps({"do": "add_gateway", "address": f"127.0.0.1:{BASE + 3 * i + 1}"}).encode() + b"\n"
     )
-    assert until(lambda: (node_status(i) or {"node": {}})["node"].get("attached_apps"), 30)
+    assert until(lambda: node_counts(i).get("attached_apps"), 30)
     return phone
 
 
@@ -61,8 +47,8 @@ time.sleep(20)
 stand_by("ben", 0, 0)
 phone = stand_by("ana", 1, 1)
 time.sleep(3)
-phone.kill(), phone.wait()
-env = wrong_clock("+0" if os.environ.get("CONTROL") else "-1d")
+kill(phone)
+env = wrong_clock("+0" if CONTROL else "-1d")
 app("spare", "restore", "ana.backup", input="correct horse\n", env=env)
 stand_by("spare", 2, 2, env=env)
 assert send("spare", ben, "I am at the farm", "saved", 60) and until(lambda: lines("ben", "list", ana), 90)

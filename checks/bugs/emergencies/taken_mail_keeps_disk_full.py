@@ -8,23 +8,11 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
 from proxies import move_port
-from rig import (
-    BASE,
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from regions import gateway, link, region
+from rig import BASE, CONTROL, TMP, finish, until
 
 region(
     gateway("quay", 0),
@@ -46,8 +34,8 @@ ana, ben, eve, dee = (
 )
 node("hall"), page("ben", 1), page("eve", 2)
 assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ben", "eve")] == ["hall", "hall"], 60)
-node("quay"), os.environ.get("CONTROL") and node("isle")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes", 0) >= 2, 60)
+node("quay"), CONTROL and node("isle")
+assert until(lambda: node_counts(0).get("reachable_nodes", 0) >= 2, 60)
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 60)
 # From now on the quay is out of the other phones' reach.

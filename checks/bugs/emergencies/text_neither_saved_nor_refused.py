@@ -6,7 +6,10 @@ import os
 import socket
 import threading
 
-from rig import BASE, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("hall", 0, storage_mib=0.1), gateway("quay", 1), link("hall", "quay"))
 config = open("cove/nodes/hall/node.toml").read()
@@ -46,7 +49,7 @@ def words(size):
 breaks.set()
 assert not send("ana", ben, words(3000), "saved", 1)
 breaks.clear()
-for i in range(0 if os.environ.get("CONTROL") else 12):
+for i in range(0 if CONTROL else 12):
     card, writer = resident(f"gone{i}", "hall"), f"writer{i}"
     resident(writer, "hall")
     while send(writer, card, words(2000), "saved", 2):

@@ -7,18 +7,20 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish
 
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4400k", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])
 ana, ben, cai, dee = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee"))
-node("quay")
-assert until(lambda: node_status(0), 30)
+start_node("quay", 0, within_s=30)
 page("ana", 0)
 assert send("ana", ben, "All well", "saved")
-open("roof.bin", "wb").write(os.urandom(2_000_000 if os.environ.get("CONTROL") else 6_000_000))
+open("roof.bin", "wb").write(os.urandom(2_000_000 if CONTROL else 6_000_000))
 photo = app("cai", "send", "--to", dee, "--file", "roof.bin", "--timeout-s", 15, must=False)
 is_saved = send("ana", ben, "The road is open", "saved", 75)
 status, room = node_status(0), os.statvfs(data)

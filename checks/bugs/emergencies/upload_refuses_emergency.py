@@ -6,7 +6,10 @@ import socket
 import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("quay", 0, storage_mib=16))
 config = "cove/nodes/quay/node.toml"
@@ -33,8 +36,7 @@ def wifi(server, rate):  # The first phone is Ana's, and sends 1 Mbit/s.
 
 
 ana, ben, cai, dee = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee"))
-node("quay")
-assert until(lambda: node_status(0), 10)
+start_node("quay", 0, within_s=10)
 threading.Thread(
     target=wifi, args=[socket.create_server(("127.0.0.1", BASE + 1)), 125_000], daemon=True
 ).start()
@@ -43,7 +45,7 @@ assert until(lambda: node_status(0)["node"]["attached_apps"] == 1, 10)
 page("ben", 1)
 assert send("ana", ben, "All well")
 open("photo.bin", "wb").write(os.urandom(8_000_000))
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "send", "--to", dee, "--file", "photo.bin", "--until", "waiting")
     time.sleep(2)
 app("cai", "send", "--to", dee, "--file", "photo.bin", "--until", "saved", must=False)  # Dee's phone is off.

@@ -2,19 +2,14 @@
 A minute later each of them, and Ana, sends an emergency. All must be saved within 45 s. Needs unshare, ip and /dev/net/tun. (CONTROL: two send files.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import app, lines, resident
 from line import Wire
-from rig import BASE, app, finish, gateway, lines, node, node_status, region, resident, spawn, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, spawn, until
 
 wire = Wire(64000, 0.005, 0.0, 200)
 crowd = [f"r{n}" for n in range(12)]
@@ -24,8 +19,7 @@ open("cove/nodes/quay/node.toml", "w").write(config.replace("192.0.2.2", "192.0.
 ben = resident("ben", "quay")
 for who in "ana", *crowd:
     resident(who, "quay")
-node("quay")
-assert until(lambda: node_status(0), 20)
+start_node("quay", 0, within_s=20)
 for who in "ana", *crowd:
     spawn(who, "app", "--folder", who, "--port", 0)
 assert until(lambda: node_status(0)["app_connections"] == 13, 60)

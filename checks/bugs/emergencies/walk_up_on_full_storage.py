@@ -1,19 +1,15 @@
 """A walk-up phone's storage really fills up, but for 100 kB, as videos fill it, and not only its site's quota. Ana then calls for help, and reloads the
 page and tries again if that fails. Right: the desk has the call. Needs unshare. (CONTROL: the storage is not filled.)"""
 
-import os
 import time
 
 import isolated  # noqa: F401
+from apps import lines
 from phones import fill_disk, walk_up
-from rig import (
-    finish,
-    lines,
-    until,
-)
+from rig import CONTROL, finish, until
 
 quay, phone = walk_up()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 
 said = []

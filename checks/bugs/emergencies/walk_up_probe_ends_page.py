@@ -1,42 +1,26 @@
 """A walk-up phone has 12 MB of its storage free, and Ben sends it a photo of 5 MB. He goes on to send texts for up to two minutes, and Ana then calls for help.
 Right: the desk has the call. Needs unshare. (CONTROL: no photo is sent.)"""
 
-import atexit
 import json
 import os
 import subprocess
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident
+from browser import Browser
+from desks import appoint_desks
+from full_device import mount_device
+from nodes import start_node
 from phones import call_for_help
-from rig import (
-    BASE,
-    TMP,
-    Browser,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("quay", 0))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
-node("quay")
-assert until(lambda: node_status(0), 30)
+appoint_desks({"maria": "quay"})
+start_node("quay", 0, within_s=30)
 page("maria", 0)
-os.mkdir("device")
-subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "none", "device"], check=True)
-atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+mount_device("300m")
 phone = Browser("device/phone", f"http://127.0.0.1:{BASE + 1}/")
 phone.fill_in("form input", "Ana")
 assert until(lambda: "Ana · at quay" in phone.words(), 60), phone.words()
@@ -50,7 +34,7 @@ assert until(lambda: app("ben", "send", "--to", "Ana", "Hello", must=False).retu
 time.sleep(5)
 subprocess.run("cat /dev/zero > device/videos", shell=True, stderr=subprocess.DEVNULL)
 os.truncate("device/videos", os.path.getsize("device/videos") - (12 << 20))
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     open("photo.jpg", "wb").write(os.urandom(5_000_000))
     app("ben", "send", "--to", "Ana", "--file", "photo.jpg")
 start = time.monotonic()

@@ -5,24 +5,11 @@ import os
 import shutil
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, friends, lines, page, resident, send
+from nodes import node, node_counts, node_status, start_node
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, kill, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(
@@ -39,10 +26,8 @@ text = (
     open(path := "cove/nodes/quay/node.toml").read().replace(":4557", f":{BASE + 1}")
 )  # Her phone can't reach it.
 open(path, "w").write(text)
-ana, ben = resident("ana", "quay"), resident("ben", "hill")
-app("ana", "add", ben), app("ben", "add", ana)
-node("shelter")
-assert until(lambda: node_status(2), 10)
+ana, ben = friends("quay", "hill")
+start_node("shelter", 2, within_s=10)
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "shelter", 60)
 quay, _ = node("quay"), node("hill")
@@ -54,12 +39,12 @@ page("cy", 2), page("ben", 1), app("cy", "add", ana)
 assert send("cy", "ana", "Did you get there?", seconds=180)
 assert lines("ana", "status")[0]["gateway"] == "shelter" and lines("ben", "status")[0]["gateway"] == "hill"
 time.sleep(10)
-quay.kill(), quay.wait()
-if not os.environ.get("CONTROL"):
+kill(quay)
+if not CONTROL:
     shutil.rmtree("cove/nodes/quay/data")
 time.sleep(20)
 node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 time.sleep(30)
 start, spent, patience_s = time.monotonic(), air.seconds, int(os.environ.get("PATIENCE_S", 180))
 assert send("ben", "ana", "Mum has fallen, where are her pills?", "saved", 20, "--emergency")

@@ -3,7 +3,11 @@ receipt, and four days pass with the device and its gateway switched off. The co
 
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn, until, wrong_clock
+from apps import app, lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import finish, spawn, stop, until
 
 region(gateway("quay", 0))
 ben = resident("ben", "quay")
@@ -13,8 +17,8 @@ for i, (who, first) in enumerate([("control", "+0"), ("ana", "+365d")]):
     device = page(who, i, env=wrong_clock(first))
     wrong_clock("+0"), time.sleep(3)
     assert send(who, "ben", "Are you there?", "saved")
-    device.terminate(), device.wait()
-quay.terminate(), quay.wait()
+    stop(device)
+stop(quay)
 later = wrong_clock("+4d")  # A step under a running app counts as a correction, and not as time.
 spawn("quay", "node", "cove/nodes/quay/node.toml", env=later)
 for i, who in enumerate(["control", "ana"]):

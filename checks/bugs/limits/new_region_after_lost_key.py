@@ -1,13 +1,14 @@
 """The operator's key is lost with no spare, and plans.md's last remedy is followed: new keys, the same order of nodes, and every node's files anew.
 Nodes must start, and a resident who is given the new plan, and says that she trusts it, must get her saved mail."""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, send, until
+from apps import app, lines, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, kill, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 results = []
 for name, was_replaced in ("cove", False), ("bight", True):
     region(gateway("town", 0), name=name)
@@ -19,7 +20,7 @@ for name, was_replaced in ("cove", False), ("bight", True):
     shutil.copytree(f"{name}/nodes", f"{name}-sites/nodes")
     town = node("town", name + "-sites")
     assert until(lambda: node_status(0), 10) and send(ana, card, "The ferry leaves at six", "saved")
-    town.terminate(), town.wait()
+    stop(town)
     if not CONTROL:
         shutil.rmtree(name)
     time.sleep(2)
@@ -38,7 +39,7 @@ for name, was_replaced in ("cove", False), ("bight", True):
             f"key replaced before: {was_replaced}, node runs: {is_running}, mail shown: {is_shown}, {said};",
         )
     )
-    town.kill(), town.wait()
+    kill(town)
 finish(
     all(ok for ok, _ in results),
     "the node runs and the mail is shown",

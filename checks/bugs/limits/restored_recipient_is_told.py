@@ -1,23 +1,24 @@
 """Ana's text is saved, and she leaves. Ben is restored from a backup of before they met, and can't open it. He must be told that
 some mail did not open, with no line that says who wrote, and have it once she is back. (CONTROL: she stays.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("hall", 0))
-node("hall")
-assert until(lambda: node_status(0), 20)
+start_node("hall", 0, within_s=20)
 ana, ben = resident("ana", "hall"), resident("ben", "hall")
 app("ben", "backup", "ben.backup", input="correct horse battery\n")
 phones = [page("ana", 0), page("ben", 1)]
 assert send("ana", ben, "hello")
 time.sleep(3)
-phones[1].terminate(), phones[1].wait()
+stop(phones[1])
 assert send("ana", ben, "the road is open", "saved")
-if not os.environ.get("CONTROL"):
-    phones[0].terminate(), phones[0].wait()
+if not CONTROL:
+    stop(phones[0])
 app("new", "restore", "ben.backup", input="correct horse battery\n")
 page("new", 2)
 
@@ -27,11 +28,9 @@ def shown():
     return [line["text"] or line["state"] for line in found if line["state"] != "restored"]
 
 
-is_told = bool(os.environ.get("CONTROL")) or (
-    until(lambda: lines("new", "status")[0]["has_unopened_mail"], 60) and not shown()
-)
+is_told = CONTROL or (until(lambda: lines("new", "status")[0]["has_unopened_mail"], 60) and not shown())
 early = shown()
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     page("ana", 3)
 finish(
     is_told and until(lambda: shown() == ["the road is open"], 120),

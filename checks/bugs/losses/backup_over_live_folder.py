@@ -1,13 +1,14 @@
 """A gateway's folder is backed up with a text in it. The gateway saves a second, loses its folder, and saves a third. After each of those the backup is copied
 over the folder, and their senders have left. Every text that was in the folder or the backup must be shown. In the control, no backup is copied in."""
 
-import os
 import shutil
 
-from folders import DATA, copy, save, stop
-from rig import finish, gateway, lines, node, page, region, resident, until
+from apps import lines, page, resident
+from folders import DATA, copy, save
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("quay", 0))
 ana, cai, dee = (resident(who, "quay") for who in ("ana", "cai", "dee"))
 ben, zoe = resident("ben", "quay"), resident("zoe", "quay")
@@ -18,7 +19,7 @@ def collect(who: str, senders: list[str]) -> bool:
         copy("backup", DATA)
     running = [node("quay"), page(who, 0)]
     is_shown = until(lambda: all(lines(who, "list", sender) for sender in senders), 45)
-    stop(running)
+    stop(*running)
     return bool(is_shown)
 
 

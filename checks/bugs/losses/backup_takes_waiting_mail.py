@@ -2,14 +2,15 @@
 2 s, and nothing else on the old one. He restores the file on the new one. Right: he reads her text, from the backup or from the gateway. Needs strace.
 (Control: the gateway is off while he makes the backup.)"""
 
-import os
 import signal
 import subprocess
 import threading
 
-from rig import HARBOR, app, finish, gateway, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, HARBOR, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 # Only the main thread, which writes the backup, is traced.
 SLOW_STICK = [
     "strace",
@@ -26,25 +27,19 @@ def read(who):
     return [it["text"] for it in lines(who, "list", "ana") if it["state"] == "received"]
 
 
-def start_gateway():
-    hall = node("hall")
-    assert until(lambda: node_status(0), 30)
-    return hall
-
-
 region(gateway("hall", 0))
-ana, ben, hall = resident("ana", "hall"), resident("ben", "hall"), start_gateway()
+ana, ben, hall = resident("ana", "hall"), resident("ben", "hall"), start_node("hall", 0, within_s=30)
 app("ana", "add", ben, "--name", "ben"), app("ben", "add", ana, "--name", "ana")
 app("ana", "send", "--to", "ben", "The road is open")
 if CONTROL:
-    hall.terminate(), hall.wait()
+    stop(hall)
 else:
     hall.send_signal(signal.SIGSTOP)
     threading.Timer(0.5, hall.send_signal, [signal.SIGCONT]).start()
 backup = [HARBOR, "app", "--folder", "ben", "backup", "ben.backup"]
 subprocess.run([*SLOW_STICK, *backup], input=b"correct horse\n", check=True, timeout=120)
 if CONTROL:
-    start_gateway()
+    start_node("hall", 0, within_s=30)
 app("laptop", "restore", "ben.backup", input="correct horse\n")
 page("ana", 0)
 finish(

@@ -2,22 +2,24 @@
 It must not stand as Saved for good, with no node holding it. (CONTROL: she cancels after "saved" has come.)"""
 
 import json
-import os
 import time
 
+from apps import app, friends, lines, page
+from clocks import wrong_clock
+from nodes import node
 from proxies import FarWifi
-from rig import app, finish, gateway, lines, node, page, region, resident, spawn, until, wrong_clock
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, until
 
 region(gateway("quay", 0))
 wifi = FarWifi()
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay = node("quay")
 first = page("ana", 0)
 assert until(lambda: app("ana", "status", must=False).returncode == 0, 10)
 wifi.delay_s = 0.5
 sent = json.loads(app("ana", "send", "--to", "ben", "--until", "waiting", "Meet at the school").stdout)
-time.sleep(4 if os.environ.get("CONTROL") else 1.4)
+time.sleep(4 if CONTROL else 1.4)
 answer = json.loads(app("ana", "cancel", sent["id"]).stdout)["state"]
 time.sleep(4)
 wifi.delay_s = 0
@@ -28,7 +30,7 @@ time.sleep(15)
 shown = len(lines("ben", "list", "ana"))
 # Four days pass for everyone, with everything switched off.
 for child in [quay, first, other]:
-    child.kill(), child.wait()
+    kill(child)
 env = wrong_clock("+4d")
 spawn("quay", "node", "cove/nodes/quay/node.toml", env=env), page("ana", 2, env=env), page("ben", 3, env=env)
 assert until(lambda: app("ana", "status", must=False).returncode == 0, 15)

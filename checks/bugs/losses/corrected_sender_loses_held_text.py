@@ -4,22 +4,11 @@ gateway restarts, before he next opens his app. Ana must get the text. Needs lib
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
 from folds import wording
-from rig import (
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, spawn, stop, until
 
 
 def clock(name, seconds):
@@ -37,27 +26,26 @@ def seen():
 
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "hall")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "hall")
 right, slow = clock("right", 0), clock("slow", 0)
 quay, running = start("quay", right), page("ana", 0, env=right)
 hall = start("hall", slow)
 assert send("ben", "ana", "Hello", seconds=60)
 app("ana", "trust", "ben", "blocked")
 for child in (running, quay, hall):
-    child.terminate(), child.wait()
+    stop(child)
 clock("right", 600), clock("slow", 300)
 _, running = start("quay", right), page("ana", 2, env=right)
 time.sleep(5)
 app("ana", "trust", "ben", "accepted")
-running.terminate(), running.wait()
+stop(running)
 hall = start("hall", slow)
 time.sleep(8)
 app("ben", "send", "--to", "ana", "The road is open", env=slow)
 page("ana", 3, env=right)
 time.sleep(8)
-hall.terminate(), hall.wait()
-if not os.environ.get("CONTROL"):
+stop(hall)
+if not CONTROL:
     clock("slow", 600)
 start("hall", slow)
 time.sleep(5)

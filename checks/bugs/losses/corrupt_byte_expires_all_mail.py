@@ -2,17 +2,18 @@
 Only that record should be lost, and the text should be delivered. In the control no byte rots. Needs libfaketime, which makes the days pass."""
 
 import glob
-import os
 import time
 
-from rig import app, finish, gateway, lines, node_status, page, region, resident, spawn, until, wrong_clock
+from apps import app, lines, page, resident
+from clocks import later_clocks
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, stop, until
+
+# The monotonic clock moves too, as it does when time really passes.
 
 
-def clocks(hours):  # The monotonic clock moves too, as it does when time really passes.
-    return {**wrong_clock(f"+{hours}h"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
-
-
-env = clocks(0)
+env = later_clocks(0)
 region(gateway("quay", 0))
 ana, ben, cai, dee = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee"))
 
@@ -25,7 +26,7 @@ def start():
 
 
 quay = start()
-clocks(96)
+later_clocks(96)
 assert until(lambda: node_status(0)["uptime_s"] > 95 * 3600, 10)
 for who in ("ana", "ben", "cai", "dee"):
     app(who, "status", env=env)
@@ -35,7 +36,7 @@ phones = [page("cai", 0, env=env), page("dee", 1, env=env)]
 assert until(lambda: [m["state"] for m in lines("cai", "list", dee)] == ["delivered"] * 3, 20)
 assert until(lambda: time.sleep(3) or node_status(0)["node"]["store"]["bundles"] == 0, 20)
 for each in phones + [quay]:
-    each.terminate(), each.wait()
+    stop(each)
 (log,) = glob.glob("cove/nodes/quay/data/*.log")
 old, at, last = open(log, "rb").read(), 0, {}
 while at < len(old):  # The frames of docs/internals/formats.md: for each key, the list that last removed it.
@@ -44,8 +45,8 @@ while at < len(old):  # The frames of docs/internals/formats.md: for each key, t
     at = end
 quay = start()
 assert app("ana", "send", "--to", ben, "We are at the school", env=env).returncode == 0
-quay.kill(), quay.wait()
-if not os.environ.get("CONTROL"):
+kill(quay)
+if not CONTROL:
     with open(log, "r+b") as file:
         file.seek(place := last[max(last)])
         file.write(bytes([old[place] ^ 1]))

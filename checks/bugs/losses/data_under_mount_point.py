@@ -6,7 +6,10 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 region(gateway("quay", 0))
 config = open(path := "cove/nodes/quay/node.toml").read()
@@ -30,15 +33,15 @@ ana, ben = resident("ana", "quay"), resident("ben", "quay")
 mount()
 quay = start()
 assert send("ana", ben, "Before", "saved")
-quay.terminate(), quay.wait()
-if not os.environ.get("CONTROL"):
+stop(quay)
+if not CONTROL:
     subprocess.run(["umount", "mnt"], check=True)
 quay = start()
 is_saved = send("ana", ben, "The road is open", "saved", 10)
 problems = node_status(0)["problems"]
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     mount()
-quay.terminate(), quay.wait()
+stop(quay)
 quay = start()
 page("ben", 1)
 

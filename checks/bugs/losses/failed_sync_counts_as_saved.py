@@ -11,7 +11,10 @@ import atexit
 import json
 import time
 
-from rig import TMP, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 
 def run(*words):
@@ -55,15 +58,15 @@ for number in range(30):
     if problems:
         break
 assert code == 6 and problems
-if not os.environ.get("CONTROL"):
-    quay.terminate(), quay.wait()
+if not CONTROL:
+    stop(quay)
 os.remove(flash + "/filler")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     quay = start()
 assert until(lambda: lines("ana", "list", ben)[-1]["state"] == "saved", 60)
 time.sleep(5)
 for each in phone, quay:
-    each.terminate(), each.wait()
+    stop(each)
 run("umount", data), run("mount", "-o", "loop", image, data)
 start(), page("ben", 1)
 photos = [f"photo-{each}.jpg" for each in range(number + 1)]

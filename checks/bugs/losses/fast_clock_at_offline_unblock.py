@@ -1,22 +1,24 @@
 """Ana unblocks Ben with no gateway in reach, on a clock that is 50 s fast just then, and closes her app for over a minute. Some seconds after the
 unblock he sends an emergency. It must be shown. Needs libfaketime. (CONTROL: her clock is right.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until, wrong_clock
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay, running = node("quay"), page("ana", 0)
 page("ben", 1)
 assert send("ben", "ana", "Hello")
 app("ana", "trust", "ben", "blocked")
 for child in (running, quay):
-    child.terminate(), child.wait()
+    stop(child)
 time.sleep(5)
-app("ana", "trust", "ben", "accepted", env=wrong_clock("+0" if os.environ.get("CONTROL") else "+50"))
+app("ana", "trust", "ben", "accepted", env=wrong_clock("+0" if CONTROL else "+50"))
 reopens = time.monotonic() + 70
 time.sleep(3)
 node("quay")

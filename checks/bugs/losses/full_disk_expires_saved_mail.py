@@ -7,24 +7,13 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import later_clocks
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn, stop, until
 
-
-def clocks(hours):  # The monotonic clock moves too, as it does when time really passes.
-    return {**wrong_clock(f"+{hours}h"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+# The monotonic clock moves too, as it does when time really passes.
 
 
 def photo(who, to, seconds=30):
@@ -37,7 +26,7 @@ def photo(who, to, seconds=30):
     )
 
 
-env = clocks(0)
+env = later_clocks(0)
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "card", data], check=True)
@@ -53,7 +42,7 @@ def start():
 
 
 quay = start()
-clocks(96)
+later_clocks(96)
 assert until(lambda: node_status(0)["uptime_s"] > 95 * 3600, 10)
 for who in ("ana", "ben", "cai", "dee"):
     app(who, "status", env=env)
@@ -64,15 +53,15 @@ phones = [page("cai", 0, env=env), page("dee", 1, env=env)]
 assert until(lambda: [m["state"] for m in lines("cai", "list", dee)] == ["delivered"] * 4, 20)
 assert until(lambda: time.sleep(5) or node_status(0)["node"]["store"]["bundles"] == 0, 20)
 for each in phones + [quay]:
-    each.terminate(), each.wait()
+    stop(each)
 quay = start()
 assert photo("ana", ben), "the photo was not saved"
 time.sleep(5)
 with open(data + "/another-program", "wb", buffering=0) as other:
     room = os.statvfs(data)
-    other.write(bytes(0 if os.environ.get("CONTROL") else room.f_bavail * room.f_frsize - (1 << 20)))
+    other.write(bytes(0 if CONTROL else room.f_bavail * room.f_frsize - (1 << 20)))
 photo("cai", dee, 5)
-quay.terminate(), quay.wait()
+stop(quay)
 os.remove(data + "/another-program")
 quay = start()
 page("ben", 2, env=env)

@@ -8,14 +8,16 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, node_status, region, resident, spawn, until, wrong_clock
+from apps import app, resident
+from clocks import later_clocks
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, kill, spawn, until
+
+# The monotonic clock moves too, as it does when time really passes.
 
 
-def clocks(hours):  # The monotonic clock moves too, as it does when time really passes.
-    return {**wrong_clock(f"+{hours}h"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
-
-
-env = clocks(0)
+env = later_clocks(0)
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "card", data], check=True)
@@ -37,15 +39,15 @@ while not store()["failing"]:
     app("ana", "send", "--to", zoe, "--file", "photo.jpg", "--timeout-s", 8, must=False)
 seen = []
 for hours in (48, 96, 144):
-    if not seen or not os.environ.get("CONTROL"):  # Someone tries to send a photo in each of its lives.
+    if not seen or not CONTROL:  # Someone tries to send a photo in each of its lives.
         resident(who := f"friend{hours}", "quay")
         app(who, "send", "--to", zoe, "--file", "photo.jpg", "--timeout-s", 5, must=False, env=env)
-    clocks(hours)
+    later_clocks(hours)
     assert until(lambda: node_status(0)["uptime_s"] > 47 * 3600, 30)
     time.sleep(8)
     seen.append((store()["bundles"], store()["failing"]))
-    if not os.environ.get("CONTROL"):
-        quay.kill(), quay.wait()
+    if not CONTROL:
+        kill(quay)
         quay = start()
 time.sleep(5)
 resident("dee", "quay")

@@ -4,39 +4,36 @@ with 0. In the control, nothing is copied back."""
 
 import os
 import shutil
-import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import start_node
+from regions import gateway
+from rig import CONTROL, finish, harbor, kill, stop, until
+from sticks import import_the_rest
 
 DATA = "cove/nodes/isle/data"
 open("cove.toml", "w").write('name = "cove"\n' + gateway("town", 0) + gateway("isle", 1, storage_mib=16))
 harbor("region", "keys", "cove.toml", "cove")
 harbor("region", "sign", "cove.toml", "cove", "--allow-unreachable")
 ana, ben, cai = resident("ana", "town"), resident("ben", "isle"), resident("cai", "isle")
-town = node("town")
-assert until(lambda: node_status(0), 30)
+town = start_node("town", 0, within_s=30)
 assert send("ana", ben, "The road is open", "saved")
 for _ in range(4):
     open("photo", "wb").write(os.urandom(3_000_000))
     app("ana", "send", "--to", ben, "--file", "photo")
 os.mkdir("stick")
 harbor("export", "cove/nodes/town/node.toml", "stick", "--to", "isle")
-town.kill(), town.wait()
-isle = node("isle")
-assert until(lambda: node_status(1), 30)
+kill(town)
+isle = start_node("isle", 1, within_s=30)
 assert send("cai", ben, "Hello", "saved")
 shutil.copytree(DATA, "backup", ignore=shutil.ignore_patterns("*.sock"))
 assert harbor("import", "cove/nodes/isle/node.toml", "stick", must=False).returncode == 1
-isle.terminate(), isle.wait()
-if not os.environ.get("CONTROL"):
+stop(isle)
+if not CONTROL:
     shutil.copytree("backup", DATA, dirs_exist_ok=True)
-node("isle")
-assert until(lambda: node_status(1), 30)
+start_node("isle", 1, within_s=30)
 page("ben", 0)
-for _ in range(8):
-    time.sleep(10)
-    if (done := harbor("import", "cove/nodes/isle/node.toml", "stick", must=False)).returncode == 0:
-        break
+done = import_the_rest()
 
 
 def states():

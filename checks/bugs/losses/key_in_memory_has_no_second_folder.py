@@ -6,8 +6,10 @@ import shutil
 import time
 
 import isolated  # noqa: F401
+from apps import lines, page, resident, send
 from folders import mount
-from rig import finish, gateway, lines, page, region, resident, send, spawn, until
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, until
 
 TEXT, DATA = "The road is open", os.path.abspath("disk/data")
 region(gateway("quay", 0))
@@ -22,8 +24,8 @@ time.sleep(5)
 shutil.rmtree(DATA + "-mail.second", ignore_errors=True)
 is_back = until(lambda: os.path.exists(DATA + "-mail.second"), 30)
 time.sleep(10)
-quay.kill(), quay.wait()
-if not os.environ.get("CONTROL"):
+kill(quay)
+if not CONTROL:
     shutil.rmtree(DATA), os.mkdir(DATA)
 spawn("quay", "node", "ram/quay/node.toml"), page("ben", 1)
 is_shown = until(lambda: TEXT in [line["text"] for line in lines("ben", "list", ana)], 45)

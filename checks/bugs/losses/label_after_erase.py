@@ -2,11 +2,13 @@
 A repeated label must be one message. (CONTROL: nothing is deleted.)"""
 
 import json
-import os
 import socket
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, until
+from apps import friends, lines, page
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 
 def ask(who, *commands):
@@ -21,14 +23,13 @@ def ask(who, *commands):
 
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ana", 0), page("ben", 1)
 for label, how in [(7731, "erase"), (7732, "clear")]:
     command = {"do": "send", "contact": "ben", "label": label, "content": {"text": f"Before {how}"}}
     [message] = ask("ana", command)
     assert until(lambda: lines("ana", "list", "ben")[-1]["state"] == "delivered", 20)
-    if not os.environ.get("CONTROL"):
+    if not CONTROL:
         ask(
             "ana",
             {"do": "erase", "message": message["id"]}

@@ -3,19 +3,14 @@ the folder, which the app can't notice. The script, whose count has gone back to
 (CONTROL: the new reading is number 42.)"""
 
 import json
-import os
-import shutil
 import signal
 import socket
-from pathlib import Path
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
-
-
-def copy(source, target):
-    os.makedirs(target, exist_ok=True)
-    for file in filter(Path.is_file, Path(source).iterdir()):
-        shutil.copyfile(file, Path(target, file.name))
+from apps import app, lines, page, resident, send
+from folders import copy_files
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 
 def states(who, contact):
@@ -37,14 +32,14 @@ node("quay"), page("ben", 1)
 running = page("gauge", 0)
 assert send("gauge", "ben", "Hello", "delivered", 60) and send("gauge", "ben", "Ready", "delivered", 60)
 running.send_signal(signal.SIGSTOP)
-copy("gauge", "copy")
+copy_files("gauge", "copy")
 running.send_signal(signal.SIGCONT)
 report(41, "Level 1.2 m")
-running.kill(), running.wait()
-copy("copy", "gauge")
+kill(running)
+copy_files("copy", "gauge")
 page("gauge", 2)
 assert "Level 1.2 m" not in states("gauge", "ben")
-report(42 if os.environ.get("CONTROL") else 41, "Level 3.9 m")
+report(42 if CONTROL else 41, "Level 3.9 m")
 finish(
     until(lambda: "Level 3.9 m" in states("ben", "gauge"), 10),
     "Ben has the reading that says Delivered",

@@ -5,10 +5,12 @@ import os
 import shutil
 import time
 
-from folders import DATA, copy, save, stop
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from folders import DATA, copy, save
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("quay", 0))
 ana, ben, cai, dee, zoe = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee", "zoe"))
 
@@ -16,7 +18,7 @@ ana, ben, cai, dee, zoe = (resident(who, "quay") for who in ("ana", "ben", "cai"
 # The records of these two outlast the photos below, so they must be in the first backup's files.
 running = [node("quay"), page("ben", 0)]
 assert send("ana", ben, "I'll send you the roof", "delivered", 60)
-stop(running)
+stop(*running)
 save("ana", zoe)
 copy(DATA, "first")
 # The files that these photos fill are deleted, so the second backup has none of their numbers.
@@ -25,7 +27,7 @@ open("photo.jpg", "wb").write(os.urandom(500_000))
 for _ in range(3):
     app("ana", "send", "--to", ben, "--file", "photo.jpg", "--until", "delivered", "--timeout-s", 60)
     time.sleep(5)
-stop(running)
+stop(*running)
 save("dee", zoe)
 shutil.move(DATA, "second")
 copy("first", DATA)

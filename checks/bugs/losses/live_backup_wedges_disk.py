@@ -6,8 +6,11 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from folders import DATA, copy, mount, stop
-from rig import app, finish, gateway, node, node_status, region, resident, send, until
+from apps import app, resident, send
+from folders import DATA, copy, mount
+from nodes import node, node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, stop
 
 region(gateway("quay", 0, storage_mib=30))
 os.makedirs(DATA, exist_ok=True)
@@ -17,13 +20,12 @@ for n in range(11):
     resident(f"from{n}", "quay")
     open("photo", "wb").write(os.urandom(1_450_000))
     app(f"from{n}", "send", "--to", resident(f"away{n}", "quay"), "--file", "photo", "--until", "saved")
-if os.environ.get("CONTROL"):
-    stop([quay])
+if CONTROL:
+    stop(quay)
 copy(DATA, "backup")
-stop([quay])
+stop(quay)
 code = subprocess.run(["cp", "-a", "backup/.", DATA], capture_output=True).returncode
-node("quay")
-assert until(lambda: node_status(0), 10)
+start_node("quay", 0, within_s=10)
 resident("ana", "quay")
 finish(
     send("ana", resident("ben", "quay"), "The road is open", "saved", 60),

@@ -5,8 +5,11 @@ import os
 import shutil
 import time
 
+from apps import app, lines, page, resident, send
 from folders import DATA
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("quay", 0))
 ana, ben, _ = (resident(who, "quay") for who in ("ana", "ben", "cai"))
@@ -17,8 +20,8 @@ app("ana", "send", "--to", ben, "--file", "roof.jpg", "--until", "saved")
 assert send("ana", ben, "The road is open", "saved")
 for _ in range(2):
     time.sleep(10)
-    quay.kill(), quay.wait()
-    if not os.environ.get("CONTROL"):
+    kill(quay)
+    if not CONTROL:
         shutil.rmtree(DATA)
     quay = node("quay")
     assert send("cai", ana, "The gateway is back", "saved")

@@ -7,7 +7,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
@@ -23,17 +26,17 @@ def start():
     return (node("quay"), until(lambda: node_status(0), 10))[0]
 
 
-if os.environ.get("CONTROL"):
+if CONTROL:
     mount()
 quay = start()
 assert send("ana", ben, "Stopped at once", "saved")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     mount()
-quay.terminate(), quay.wait()
+stop(quay)
 start()
 cai = resident("cai", "quay")
 assert send("cai", ben, "Left running", "saved")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     mount()
     time.sleep(10)
 page("ben", 1)

@@ -5,7 +5,8 @@ import os
 
 import isolated  # noqa: F401
 from folders import ETC, mount, mount_while_stopped, move_data_from_key
-from rig import TMP, gateway, region
+from regions import gateway, region
+from rig import TMP
 
 os.environ["XDG_STATE_HOME"] = TMP + "/state"
 region(gateway("quay", 0))

@@ -3,7 +3,7 @@ mounted for the first time. The text must be shown. In the control the disk is m
 
 import isolated  # noqa: F401
 from folders import mount, mount_while_stopped, move_data_from_key
-from rig import gateway, region
+from regions import gateway, region
 
 region(gateway("quay", 0))
 data = move_data_from_key()

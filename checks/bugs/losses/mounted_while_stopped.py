@@ -5,7 +5,7 @@ import os
 
 import isolated  # noqa: F401
 from folders import DATA, mount_while_stopped
-from rig import gateway, region
+from regions import gateway, region
 
 region(gateway("quay", 0))
 os.mkdir(DATA)

@@ -8,7 +8,10 @@ import shutil
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, until
 
 region(gateway("quay", 0))
 data = TMP + "/cove/nodes/quay/data"
@@ -34,7 +37,7 @@ quay = start()
 assert send("ana", ben, "On the first card", "saved")
 stop()
 subprocess.run(["cp", "-a", data, "disk"], check=True)
-if os.environ.get("CONTROL"):
+if CONTROL:
     shutil.rmtree(data), os.mkdir(data)
 mount()
 quay = start()

@@ -1,9 +1,10 @@
 """Ana has a contact named Hùng, and none named Hưng, which is another Vietnamese name. She writes to Hưng.
 In the control, she writes to Hang, who is no contact either."""
 
-import os
-
-from rig import app, finish, gateway, lines, node, page, region, resident
+from apps import app, lines, page, resident
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
 ana, hung = resident("ana", "quay"), resident("hung", "quay")
@@ -13,7 +14,7 @@ done = app(
     "ana",
     "send",
     "--to",
-    "Hang" if os.environ.get("CONTROL") else "Hưng",
+    "Hang" if CONTROL else "Hưng",
     "--until",
     "delivered",
     "Your test results are in",

@@ -1,26 +1,16 @@
 """Ana's clock was three days fast when she set her app up, and has been right since. Ben returns after some hours, and gets two of her
 handshakes out of order. He deletes the key that she goes on with, and can't read her next saved text. Right: he gets it."""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-days = {**wrong_clock("+0" if os.environ.get("CONTROL") else "+3d"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+days = {**wrong_clock("+0" if CONTROL else "+3d"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
 app("ana", "--region", "cove/region.plan", "init", "ana", "hall", env=days)
 wrong_clock("+0")
 for name in ("hall", "quay"):
@@ -33,7 +23,7 @@ resident("dee", "quay")
 def stay(*people):
     apps = [spawn(who, "app", "--folder", who, env=days) for who in people]
     time.sleep(5)
-    [(it.terminate(), it.wait()) for it in apps]
+    [(stop(it)) for it in apps]
 
 
 def write(who, to, text):

@@ -5,23 +5,11 @@ import os
 import shutil
 import time
 
-from folders import copy, stop
-from rig import (
-    CHILDREN,
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from folders import copy
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CHILDREN, CONTROL, TMP, finish, kill, stop, until
 
 TEXT, FOLDER = "We are at the school", "cove/nodes/hall/"
 
@@ -42,17 +30,17 @@ def play(disk: str) -> list[str]:
         app("ana", "add", card), app(who, "add", ana)
         assert send("ana", who, "Hello", "saved") and until(lambda who=who: lines(who, "list", ana), 20)
     app("ana", "list")
-    stop([hall])
+    stop(hall)
     copy(FOLDER + "data", "copy")
     hall = node("hall")
     assert until(lambda: (status := node_status(0)) and all(it["up"] for it in status["node"]["links"]), 30)
     time.sleep(3)
 
-    isle.kill(), isle.wait()
+    kill(isle)
     assert all(send("ana", who, TEXT, "saved") for who in cards)
     time.sleep(10)
-    hall.kill(), hall.wait()
-    if not os.environ.get("CONTROL"):
+    kill(hall)
+    if not CONTROL:
         shutil.rmtree(FOLDER + "data"), shutil.rmtree(FOLDER + "node.second", ignore_errors=True)
         if disk == "rolled-back":
             os.rename("copy", FOLDER + "data")
@@ -60,7 +48,7 @@ def play(disk: str) -> list[str]:
     until(lambda: not lacking(), 150)
     unserved = lacking()
     for child in CHILDREN:
-        child.kill(), child.wait()
+        kill(child)
     return unserved
 
 

@@ -7,7 +7,10 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node_status, page, region, resident, send, spawn, until
+from apps import lines, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn, stop, until
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
@@ -31,12 +34,12 @@ def texts():
 mount()
 quay = start(usual)
 assert send("ana", ben, "On the disk", "saved")
-quay.terminate(), quay.wait()
+stop(quay)
 subprocess.run(["umount", data], check=True)
-quay = start(usual if os.environ.get("CONTROL") else "../cove/nodes/quay/node.toml")
+quay = start(usual if CONTROL else "../cove/nodes/quay/node.toml")
 is_saved = send("ana", ben, "The road is open", "saved", 10)
 problems, has_note = node_status(0)["problems"], os.path.exists("cove/nodes/quay/node.mount")
-quay.terminate(), quay.wait()
+stop(quay)
 mount(), start(usual), page("ben", 1)
 assert until(lambda: "On the disk" in texts(), 60)
 finish(

@@ -1,26 +1,14 @@
 """Ana's text for Ben, whose phone is off, is saved at the quay and reaches his home, the hall. She restores her backup at the hall, and closes the app. The hall is
 then lost, and Ben comes to the quay. Right: he gets the text, which the quay had saved. (CONTROL: she comes to the hall with her old device.)"""
 
-import os
 import time
 
+from apps import app, lines, page, resident, send
 from desks import attach
+from nodes import node, node_status
 from proxies import Wifi
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    stop,
-    until,
-)
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, stop, until
 
 PASSPHRASE = "four words at least\n"
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
@@ -34,9 +22,9 @@ time.sleep(5)
 app("ana", "backup", "backup", input=PASSPHRASE)
 wifi.is_up = False
 app("laptop", "restore", "backup", input=PASSPHRASE)
-device = attach("ana" if os.environ.get("CONTROL") else "laptop", 0)
+device = attach("ana" if CONTROL else "laptop", 0)
 time.sleep(10)
-stop(device), hall.kill(), hall.wait()
+stop(device), kill(hall)
 wifi.is_up = True
 page("ben", 2)
 finish(

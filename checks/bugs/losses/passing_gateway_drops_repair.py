@@ -6,16 +6,18 @@ import os
 import shutil
 import time
 
+from apps import app, friends, lines, page
+from nodes import node, node_counts, node_status
 from proxies import Wifi
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0), gateway("shed", 1), gateway("quay", 2), link("hall", "shed"), link("hall", "quay"))
 hall_wifi, shed_wifi, quay_wifi = Wifi("hall", 0), Wifi("shed", 1), Wifi("quay", 2)
-ana, ben = resident("ana", "hall"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("hall", "quay")
 node("hall"), node("shed")
 quay = node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 3, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 3, 30)
 assert lines("ben", "status")[0]["gateway"] == "quay"
 open("photo.jpg", "wb").write(os.urandom(3_000_000))
 app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "saved")
@@ -27,15 +29,15 @@ def kept(i):
 
 assert until(lambda: kept(0) == 1, 30)
 hall_wifi.is_up, quay_wifi.is_up, shed_wifi.bytes_per_s = False, False, 125_000
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     phone = page("ana", 0)
     assert until(lambda: node_status(1)["node"]["attached_apps"], 30)
     time.sleep(3)
-    phone.terminate(), phone.wait()
+    stop(phone)
 hall_wifi.is_up, quay_wifi.is_up, shed_wifi.bytes_per_s = True, True, None
 time.sleep(45)
 copies = [kept(0), kept(1)]
-quay.kill(), quay.wait(), shutil.rmtree("cove/nodes/quay/data")
+kill(quay), shutil.rmtree("cove/nodes/quay/data")
 node("quay"), page("ben", 1)
 is_shown = until(lambda: "photo.jpg" in json.dumps(lines("ben", "list", "ana")) or time.sleep(2), 200)
 finish(

@@ -14,22 +14,10 @@ import signal
 from collections.abc import Iterator
 from pathlib import Path
 
-from rig import (
-    BASE,
-    TMP,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    resident,
-    send,
-    spawn,
-    until,
-)
+from apps import app, lines, resident, send
+from nodes import node, node_status
+from regions import gateway, link
+from rig import BASE, CONTROL, TMP, finish, harbor, kill, spawn, until
 
 
 def run(*words: str) -> None:
@@ -38,7 +26,7 @@ def run(*words: str) -> None:
 
 @contextlib.contextmanager
 def power_loss() -> Iterator[None]:
-    if os.environ.get("CONTROL"):
+    if CONTROL:
         run("sync", "-f", "card")
     run("cp", "--sparse=always", "card.img", "after.img"), run("mount", "-o", "loop", "after.img", "after")
     try:
@@ -98,7 +86,7 @@ assert until(lambda: node_status(0), 60) and send("ben", cai, "By hand", "saved"
 command("export", "export", "cove/nodes/quay/node.toml", "card/stick", "--to", "hill", "--all")
 phone = spawn("ana", "app", "--folder", "card/ana", "--port", BASE + 15)
 assert send("ben", ana, "We are at the school", "delivered", 60)
-phone.send_signal(signal.SIGSTOP), quay.kill(), quay.wait()
+phone.send_signal(signal.SIGSTOP), kill(quay)
 with power_loss():
     lost.extend(["a text that was delivered"] * ("We are at the school" not in texts("after/ana", ben)))
 finish(not lost, "nothing that was confirmed is lost", lost)

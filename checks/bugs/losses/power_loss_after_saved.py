@@ -12,7 +12,10 @@ import atexit
 import shutil
 import signal
 
-from rig import TMP, app, finish, gateway, lines, node, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, kill, until
 
 
 def run(*words):
@@ -32,10 +35,10 @@ open("photo.jpg", "wb").write(os.urandom(3_000_000))
 assert send("ana", ben, "We are at the school", "saved")
 app("ana", "send", "--to", ben, "--file", "photo.jpg", "--until", "saved")
 quay.send_signal(signal.SIGSTOP)
-if os.environ.get("CONTROL"):
+if CONTROL:
     run("sync", "-f", data)
 shutil.copy("card", "after")
-quay.kill(), quay.wait()
+kill(quay)
 run("umount", data), run("mount", "-o", "loop", "after", data)
 node("quay"), page("ben", 1)
 

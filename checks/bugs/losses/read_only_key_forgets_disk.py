@@ -7,7 +7,10 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 os.environ["XDG_STATE_HOME"] = TMP + "/state"
 region(gateway("quay", 0))
@@ -19,7 +22,7 @@ assert 'data = "data"' in config
 open(etc + "/node.toml", "w").write(config.replace('data = "data"', f'data = "{card}/harbor"'))
 for point in etc, card:
     atexit.register(subprocess.run, ["umount", "-l", point], stderr=subprocess.DEVNULL)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     subprocess.run(["mount", "--bind", "-o", "ro", etc, etc], check=True)
 
 
@@ -39,12 +42,12 @@ mount()
 quay = start()
 assert send("ana", ben, "On the disk", "saved")
 warnings = node_status(0)["problems"]
-quay.terminate(), quay.wait()
+stop(quay)
 subprocess.run(["umount", card], check=True)
 quay = start()
 is_saved = send("ana", ben, "The road is open", "saved", 10)
 problems = node_status(0)["problems"]
-quay.terminate(), quay.wait()
+stop(quay)
 mount(), start(), page("ben", 1)
 assert until(lambda: "On the disk" in texts(), 60)
 finish(

@@ -3,14 +3,16 @@ lists no problem, and is stopped. That release's earlier backup is then copied o
 Needs unshare and mount. (CONTROL: the card is never read-only.)"""
 
 import atexit
-import os
 import subprocess
 from pathlib import Path
 
 [SAMPLE] = (Path(__file__).resolve().parents[3] / "crates/node/core/tests/stores/v2").iterdir()
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, link, node, node_status, region, resident, send, until
+from apps import resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, stop, until
 
 DATA = Path(TMP, "cove/nodes/quay/data")
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
@@ -29,14 +31,14 @@ def bundles():
 
 
 (DATA / SAMPLE.name).write_bytes(SAMPLE.read_bytes())
-remount("rw" if os.environ.get("CONTROL") else "ro")
+remount("rw" if CONTROL else "ro")
 quay = node("quay")
 assert bundles() > 0
 remount("rw")
 assert send("ana", zoe, "The road is open", "saved", 60)
 assert until(lambda: not node_status(0)["node"]["store"]["failing"], 60)
 before = bundles()
-quay.terminate(), quay.wait()
+stop(quay)
 (DATA / SAMPLE.name).write_bytes(SAMPLE.read_bytes()[:20])
 node("quay")
 finish(until(lambda: bundles() >= before, 30), f"{before} bundles", bundles())

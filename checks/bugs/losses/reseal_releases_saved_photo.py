@@ -5,29 +5,31 @@ import json
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from nodes import node, node_status
 from proxies import Wifi
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
 wifi = Wifi("quay", 0)
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay")
 phones = [page("ana", 0), page("ben", 1)]
 assert send("ana", "ben", "Hello") and send("ben", "ana", "Hello to you")
 time.sleep(3)
 app("ben", "backup", "ben.backup", input="correct horse battery\n")
-phones[1].terminate(), phones[1].wait()
+stop(phones[1])
 open("photo.jpg", "wb").write(os.urandom(3_000_000))
 app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "saved")
-phones[0].terminate(), phones[0].wait()
+stop(phones[0])
 
 
 def glance(who, i):
     phone = page(who, i)
     time.sleep(5)
     seen = lines(who, "list", "ben" if who == "ana" else "ana")
-    phone.terminate(), phone.wait()
+    stop(phone)
     time.sleep(3)
     return seen
 
@@ -40,11 +42,7 @@ wifi.bytes_per_s = 125_000
 app("spare", "restore", "ben.backup", input="correct horse battery\n")
 glance("spare", 2)
 before = stored()
-states = (
-    []
-    if os.environ.get("CONTROL")
-    else [m["state"] for m in glance("ana", 0) if "photo.jpg" in json.dumps(m)]
-)
+states = [] if CONTROL else [m["state"] for m in glance("ana", 0) if "photo.jpg" in json.dumps(m)]
 after = stored()
 wifi.bytes_per_s = None
 page("spare", 2)

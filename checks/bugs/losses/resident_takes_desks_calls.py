@@ -3,26 +3,14 @@ link away. A resident at the first gateway has made a key that begins with the s
 says "taken" to whatever it is handed. In the control, that resident has any other key. Needs unshare and ip."""
 
 import contextlib
-import os
 import threading
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident
 from bare_app import BareApp, Key, key_of, take_varint, varint
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-)
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, harbor, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 cards = {"Quay desk": resident("first", "quay"), "Hill desk": resident("second", "hill")}
@@ -30,7 +18,7 @@ for name, card in cards.items():
     harbor("region", "desk", "cove.toml", name, card)
 harbor("region", "sign", "cove.toml", "cove")
 app("second", "--region", "cove/region.plan", "card"), resident("ana", "quay")
-key = Key(b"" if os.environ.get("CONTROL") else key_of(cards["Quay desk"])[:2])
+key = Key(b"" if CONTROL else key_of(cards["Quay desk"])[:2])
 node("quay"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)
 page("second", 0), page("ana", 1)

@@ -4,14 +4,16 @@ mail should have expired, and others' texts should go again. In the control it n
 import os
 import time
 
-from rig import app, finish, gateway, node_status, page, region, resident, send, spawn, until, wrong_clock
+from apps import app, page, resident, send
+from clocks import later_clocks
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, until
+
+# The monotonic clock moves too, as it does when time really passes.
 
 
-def clocks(hours):  # The monotonic clock moves too, as it does when time really passes.
-    return {**wrong_clock(f"+{hours}h"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
-
-
-env = clocks(0)
+env = later_clocks(0)
 region(gateway("quay", 0, storage_mib=1))
 zoe, cai, dee = (resident(who, "quay") for who in ("zoe", "cai", "dee"))
 
@@ -39,11 +41,11 @@ def full():
 before = full()
 assert before >= 74, before
 for hours in (48, 96, 144):
-    clocks(hours)
+    later_clocks(hours)
     assert until(lambda: node_status(0)["uptime_s"] > 47 * 3600, 10)
     time.sleep(8)
-    if not os.environ.get("CONTROL"):
-        quay.kill(), quay.wait()
+    if not CONTROL:
+        kill(quay)
         quay = start()
 time.sleep(5)
 page("dee", 0, env=env)

@@ -2,11 +2,13 @@
 Under 1,024 have arrived, so Ben must see each once. (CONTROL: 400 texts.)"""
 
 import json
-import os
 import socket
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, until
+from apps import app, friends, lines, page
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 
 def ask(who, *commands):
@@ -20,10 +22,9 @@ def ask(who, *commands):
         return [said.get("answer", said) for said in answers]
 
 
-COUNT = 400 if os.environ.get("CONTROL") else 600
+COUNT = 400 if CONTROL else 600
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay")
 first = page("ana", 0)
 ask(
@@ -35,7 +36,7 @@ ask(
 )
 assert until(lambda: all(m["state"] == "saved" for m in lines("ana", "list", "ben")), 60)
 app("ana", "backup", "backup", input="seven green herring boxes\n")
-first.kill(), first.wait()
+kill(first)
 page("ben", 1)
 
 

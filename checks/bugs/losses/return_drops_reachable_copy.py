@@ -4,9 +4,12 @@ then lost. She is on her home's Wi-Fi for 15 s, too short for an upload. Right: 
 import os
 import time
 
+from apps import app, lines, page, resident, send
 from desks import attach
+from nodes import node, node_status
 from proxies import Wifi
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 PASSPHRASE = "four words at least\n"
 region(
@@ -31,13 +34,13 @@ laptop = attach("laptop", 0)
 assert until(lambda: node_status(1)["node"]["store"]["live_bytes"] > 5_000_000, 60)
 # Past the minute in which a release is said again anyway.
 time.sleep(70)
-laptop.kill(), laptop.wait(), hall.kill(), hall.wait()
+kill(laptop), kill(hall)
 wifi.is_up = True
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     wifi.bytes_per_s = 100_000
     laptop = attach("laptop", 1)
     time.sleep(15)
-    laptop.kill(), laptop.wait()
+    kill(laptop)
     wifi.bytes_per_s = None
 page("ben", 2)
 finish(

@@ -1,18 +1,20 @@
 """A laptop with a dead clock battery is restored from one backup twice, as its first folder is lost. Each time Ana writes "We are safe".
 A text that says Delivered must be shown, so Ben must have two. Needs libfaketime. (CONTROL: the clock is right.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, wrong_clock
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ben", 1)
 assert send("ana", "ben", "Hello")
 app("ana", "backup", "backup", input="seven green herring boxes\n")
-env, states = wrong_clock("+0" if os.environ.get("CONTROL") else "-30d"), []
+env, states = wrong_clock("+0" if CONTROL else "-30d"), []
 for folder in ["first", "second"]:
     app(folder, "restore", "backup", input="seven green herring boxes\n", env=env)
     states.append(

@@ -2,32 +2,20 @@
 call. The resident's laptop dies, they restore the backup on another, and they call "Help" again.
 In the control, the gateway's clock is right. Needs libfaketime, unshare and ip."""
 
-import os
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 region(gateway("quay", 0))
 harbor("region", "desk", "cove.toml", "Dispatch", resident("desk", "quay"))
 harbor("region", "sign", "cove.toml", "cove")
 app("desk", "--region", "cove/region.plan", "card"), resident("ana", "quay")
-spawn(
-    "quay", "node", "cove/nodes/quay/node.toml", env=wrong_clock("+0" if os.environ.get("CONTROL") else "-1h")
-)
+spawn("quay", "node", "cove/nodes/quay/node.toml", env=wrong_clock("+0" if CONTROL else "-1h"))
 assert until(lambda: node_status(0), 10)
 page("desk", 0)
 laptop = page("ana", 1)
@@ -38,7 +26,7 @@ app("ana", "call", "Help")
 app("desk", "mark", "closed", *[call["id"] for call in lines("desk", "calls")])
 assert not lines("desk", "calls")
 time.sleep(3)
-laptop.kill(), laptop.wait()
+kill(laptop)
 
 app("spare", "restore", "ana.backup", input="correct horse\n")
 page("spare", 2)

@@ -1,27 +1,16 @@
 """A gateway has no clock of its own, and is an hour behind. A resident calls "Help", and the desk closes the call. Fifteen days
 later they call "Help" again. In the control, the gateway's clock is right. Needs libfaketime, unshare and ip."""
 
-import os
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    TMP,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, harbor, spawn, stop, until
 
-BEHIND_S = 0 if os.environ.get("CONTROL") else 3600
+BEHIND_S = 0 if CONTROL else 3600
 
 
 def clock(name, ahead_s):
@@ -50,7 +39,7 @@ app("desk", "mark", "closed", *[call["id"] for call in lines("desk", "calls")])
 assert not lines("desk", "calls")
 time.sleep(3)
 for child in running:
-    child.terminate(), child.wait()
+    stop(child)
 
 start(15)
 stage = lines("ana", "call", "--without-name", "Help")[0]["call"]["stage"]

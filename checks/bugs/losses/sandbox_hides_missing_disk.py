@@ -8,20 +8,10 @@ import re
 import subprocess
 
 import isolated  # noqa: F401
-from rig import (
-    CHILDREN,
-    HARBOR,
-    TMP,
-    finish,
-    gateway,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import lines, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, TMP, finish, until
 
 region(gateway("quay", 0))
 os.mkdir("disk"), os.mkdir(point := TMP + "/card")
@@ -34,11 +24,7 @@ def mount():
 
 
 atexit.register(subprocess.run, ["umount", "-l", point], stderr=subprocess.DEVNULL)
-sandbox = (
-    []
-    if os.environ.get("CONTROL")
-    else ["unshare", "-m", "sh", "-c", 'mount --rbind card card && exec "$@"', "sh"]
-)
+sandbox = [] if CONTROL else ["unshare", "-m", "sh", "-c", 'mount --rbind card card && exec "$@"', "sh"]
 
 
 def start():

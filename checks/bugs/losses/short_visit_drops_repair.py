@@ -6,16 +6,18 @@ import os
 import shutil
 import time
 
+from apps import app, friends, lines, page
+from nodes import node, node_counts, node_status
 from proxies import Wifi
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 hall_wifi, quay_wifi = Wifi("hall", 0), Wifi("quay", 1)
-ana, ben = resident("ana", "hall"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("hall", "quay")
 node("hall")
 quay = node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 assert lines("ben", "status")[0]["gateway"] == "quay"
 open("photo.jpg", "wb").write(os.urandom(8_000_000))
 app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "saved")
@@ -27,13 +29,13 @@ def kept():
 
 assert until(lambda: kept() == 1, 30)
 quay_wifi.is_up, hall_wifi.bytes_per_s = False, 75_000
-phone = None if os.environ.get("CONTROL") else page("ana", 0)
+phone = None if CONTROL else page("ana", 0)
 until(lambda: node_status(0)["node"]["counts"].get("disowned"), 95)
-phone and (phone.terminate(), phone.wait())
+phone and (stop(phone))
 quay_wifi.is_up, hall_wifi.bytes_per_s = True, None
 time.sleep(3)
 copies = node_status(0)["node"]["store"]["bundles"]
-quay.kill(), quay.wait(), shutil.rmtree("cove/nodes/quay/data")
+kill(quay), shutil.rmtree("cove/nodes/quay/data")
 node("quay"), page("ben", 1)
 is_shown = until(lambda: "photo.jpg" in json.dumps(lines("ben", "list", "ana")) or time.sleep(2), 150)
 finish(

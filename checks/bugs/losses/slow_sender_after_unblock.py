@@ -1,15 +1,17 @@
 """Ben's clock is 40 s slow, which the app counts as right. Ana unblocks him, and 10 s later he sends an emergency.
 It must be shown. Needs libfaketime. (CONTROL: his clock is right.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until, wrong_clock
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
-node("quay"), page("ana", 0), page("ben", 1, env=wrong_clock("+0" if os.environ.get("CONTROL") else "-40"))
+ana, ben = friends("quay", "quay")
+node("quay"), page("ana", 0), page("ben", 1, env=wrong_clock("+0" if CONTROL else "-40"))
 assert send("ben", "ana", "Hello")
 app("ana", "trust", "ben", "blocked")
 time.sleep(45)

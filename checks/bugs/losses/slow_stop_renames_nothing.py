@@ -1,12 +1,14 @@
 """A running gateway's folder is backed up, and it then saves Cai's text. Its card turns slow, so that a sync takes 5 s. The operator stops the node, which exits
 with 0, and copies the backup over the folder. Both texts must be shown. In the control the card stays fast. Needs strace."""
 
-import os
 import subprocess
 import time
 
-from folders import DATA, copy, stop
-from rig import CHILDREN, finish, gateway, lines, node, page, region, resident, send, until
+from apps import lines, page, resident, send
+from folders import DATA, copy
+from nodes import node
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, finish, stop, until
 
 
 def unshown() -> list[str]:
@@ -20,12 +22,12 @@ assert send("ana", zoe, "The road is open", "saved")
 time.sleep(3)
 copy(DATA, "backup")
 assert send("cai", zoe, "The bridge is out", "saved")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     slow = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=5s"]
     CHILDREN.append(subprocess.Popen(["strace", "-fq", "-o", "/dev/null", *slow, "-p", str(quay.pid)]))
     time.sleep(1)
 send("dee", zoe, "Hello", "saved", 1)
-stop([quay])
+stop(quay)
 copy("backup", DATA)
 node("quay"), page("zoe", 1)
 finish(

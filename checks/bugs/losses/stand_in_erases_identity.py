@@ -7,15 +7,9 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, send
 from phones import call_for_help, fill_disk, press, walk_up
-from rig import (
-    TMP,
-    app,
-    finish,
-    lines,
-    send,
-    until,
-)
+from rig import CONTROL, TMP, finish, until
 
 quay, phone = walk_up()
 assert send(
@@ -28,11 +22,11 @@ assert send(
 )
 phone.js("[...document.querySelectorAll('dialog')].forEach(it => it.close())")
 time.sleep(3)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 call_for_help(phone, "The roof is off")
 assert until(lambda: "Shown at a desk" in phone.words(), 60), phone.words()
-assert os.environ.get("CONTROL") or "temporary identity" in phone.words(), phone.words()
+assert CONTROL or "temporary identity" in phone.words(), phone.words()
 open("device/videos", "w").close()
 
 

@@ -1,20 +1,12 @@
 """Ana's walk-up phone fills up, but for 100 kB, and she sends Ben a text. She then frees the space and reloads, as the page asks. Right: Ben has the text,
 or it is still on her phone, as a message or a draft. Needs unshare. (CONTROL: the storage is not filled.)"""
 
-import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from phones import fill_disk, walk_up
-from rig import (
-    app,
-    finish,
-    lines,
-    page,
-    resident,
-    send,
-    until,
-)
+from rig import CONTROL, finish, until
 
 quay, phone = walk_up()
 ben = resident("ben", "quay")
@@ -32,7 +24,7 @@ assert until(
 ), phone.words()
 assert until(lambda: "Do you need anything?" in phone.words(), 30), phone.words()
 time.sleep(5)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(100_000)
 phone.fill_in("#draft", "Bring my insulin")
 has_come = until(lambda: "insulin" in str(lines("ben", "list", "Ana")), 25)

@@ -6,14 +6,9 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, send
 from phones import fill_disk, press, walk_up
-from rig import (
-    TMP,
-    app,
-    finish,
-    send,
-    until,
-)
+from rig import CONTROL, TMP, finish, until
 
 quay, phone = walk_up()
 assert send(
@@ -26,7 +21,7 @@ assert send(
 )
 phone.js("[...document.querySelectorAll('dialog')].forEach(it => it.close())")
 time.sleep(3)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fill_disk(20_000)
 
 

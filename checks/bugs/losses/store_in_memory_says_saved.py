@@ -8,10 +8,12 @@ import os
 import subprocess
 
 import isolated  # noqa: F401
-from rig import CHILDREN, TMP, finish, gateway, lines, node_status, page, region, resident, send, spawn, until
+from apps import lines, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, TMP, finish, kill, spawn, until
 
 os.remove("harbor-scratch")
-CONTROL = os.environ.get("CONTROL")
 MOUNTS = []
 
 
@@ -65,18 +67,18 @@ def play(kind):
         if hall.poll() is None
         else open("hall.log").read().strip()[-200:]
     )
-    hall.kill(), hall.wait(), unmount()
+    kill(hall), unmount()
     if not is_saved:
         hall = boot("ordinary")
         is_mended = send("ana", ben, "The gateway has a disk", "saved", 30)
-        hall.kill(), hall.wait()
+        kill(hall)
         return bool(why) and is_mended, f"not saved, with problems {why}, and on a disk saved={is_mended}"
     boot(kind), page("ben", 0)
     is_shown = until(
         lambda: "The road is open" in [line.get("text") for line in lines("ben", "list", ana)], 20
     )
     for child in CHILDREN:
-        child.kill(), child.wait()
+        kill(child)
     unmount()
     return is_shown, f"saved, with problems {why}, and after the reboot shown={is_shown}"
 

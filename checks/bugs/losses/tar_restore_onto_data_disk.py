@@ -8,20 +8,23 @@ import shutil
 import subprocess
 
 import isolated  # noqa: F401
-from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, stop, until
 
 FOLDER = TMP + "/cove/nodes/quay"
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 quay = node("quay")
 assert send("ana", ben, "The road is open", "saved")
-quay.terminate(), quay.wait()
+stop(quay)
 # Tar follows the folder's own order, which on ext4 is that of a hash.
 names = sorted(os.listdir(FOLDER), reverse=True)
 subprocess.run(["tar", "-C", FOLDER, "-cf", "backup.tar", *names], check=True)
 shutil.rmtree(FOLDER)
 os.makedirs(FOLDER + "/data")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     subprocess.run(["mount", "-t", "tmpfs", "card", FOLDER + "/data"], check=True)
     atexit.register(subprocess.run, ["umount", "-l", FOLDER + "/data"])
 code = subprocess.run(["tar", "-C", FOLDER, "-xf", "backup.tar"], check=False).returncode

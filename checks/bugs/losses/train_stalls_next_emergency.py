@@ -5,23 +5,11 @@ import base64
 import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 air = Air(BASE + 14)
 tnc = modem(tcp=f"127.0.0.1:{BASE + 14}")
@@ -44,7 +32,7 @@ time.sleep(6)
 assert send("ana", "ben", "The roof is off", "saved", 20, "--emergency")
 assert until(lambda: any(each["last"] for each in lines("ben", "list")), 30)
 caller = lines("ben", "list")[0]["key"]
-answers = ["We are coming", "Stay upstairs"][: 1 if os.environ.get("CONTROL") else 2]
+answers = ["We are coming", "Stay upstairs"][: 1 if CONTROL else 2]
 for text in answers:
     assert send("ben", caller, text, "saved")
 

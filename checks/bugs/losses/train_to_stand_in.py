@@ -5,24 +5,11 @@ import base64
 import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, harbor, until
 
 air = Air(BASE + 14)
 tnc = modem(tcp=f"127.0.0.1:{BASE + 14}")
@@ -31,7 +18,7 @@ ana, ben, cy, di = (
     resident(*each) for each in [("ana", "quay"), ("ben", "hill"), ("cy", "quay"), ("di", "hill")]
 )
 app("ana", "add", ben), app("cy", "add", di), app("di", "add", cy)
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ben", "add", ana)
 node("quay"), node("hill")
 assert until(lambda: node_status(0) and node_status(1), 10)

@@ -5,24 +5,12 @@ import base64
 import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, finish, kill, stop, until
+from twins import make_twins
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(
@@ -34,24 +22,16 @@ region(
     link("quay", "shed"),
     channel("shed", "hill"),
 )
-seen = {}
-for n in range(5000):  # Among 300 neighbours, two share a hint about half of the time.
-    hint = base64.b32decode(resident(who := f"r{n}", "quay").split(":")[1][:8])[:2]
-    if hint in seen and len(seen) > 2:
-        break
-    seen[hint] = who
-os.rename(seen.pop(hint), "ana"), os.rename(seen.popitem()[1] if os.environ.get("CONTROL") else who, "zoe")
+make_twins()
 ana, zoe = (app(who, "card").stdout.strip() for who in ("ana", "zoe"))
 ben, cy, di = resident("ben", "hill"), resident("cy", "hill"), resident("di", "shed")
 quay, shed, hill = node("quay"), node("shed"), node("hill")
-assert until(
-    lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2 and node_status(2), 20
-)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2 and node_status(2), 20)
 phones = {who: page(who, i) for i, who in enumerate(["ana", "zoe", "ben", "cy", "di"])}
 assert send("ben", ana, "Hello", "delivered", 60) and send("ana", ben, "Hello to you", "delivered", 60)
 assert all(send("di", zoe, f"Chat {n}") for n in range(10)) and send("cy", di, "All well", "delivered", 60)
 time.sleep(3)
-phones["ana"].terminate(), phones["ana"].wait()
+stop(phones["ana"])
 for _ in range(12):  # Two neighbours keep the channel busy for over a minute.
     for who, to in [("cy", di), ("di", cy)]:
         assert send(who, to, base64.b64encode(os.urandom(900)).decode(), "saved")
@@ -59,14 +39,14 @@ time.sleep(6)
 texts = ["We are at the school", "Bring water"]
 assert all(send("ben", ana, text, "saved") for text in texts)
 assert until(lambda: "trains" in node_status(2)["node"]["counts"] or time.sleep(0.5), 170), "no train went"
-phones["ben"].terminate(), phones["ben"].wait()
-quay.kill(), quay.wait()
+stop(phones["ben"])
+kill(quay)
 for who, to in [("cy", di), ("di", cy)]:  # So that the train goes next.
     for message in lines(who, "list", to):
         app(who, "cancel", message["id"], must=False)
 time.sleep(40)  # Long enough for the train to cross, and too short for a repair.
 origin = node_status(2)["node"]
-hill.kill(), hill.wait()
+kill(hill)
 assert until(lambda: lines("zoe", "status")[0]["gateway"] == "shed", 60)
 time.sleep(20)  # Quay now counts as gone.
 held = node_status(1)["node"]["in_mailboxes"]

@@ -1,26 +1,22 @@
 """Ana and Zoe share a home and, by chance, a hint. The home dies, and Zoe, who has had a long chat, moves to its heir. The heir takes
 custody of a text for Ana, whose phone is off. The sender's gateway then goes off. Ana should get it from the heir. In the control Zoe's hint is another."""
 
-import base64
 import json
-import os
 import socket
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import finish, kill, stop, until
+from twins import make_twins
 
 region(gateway("quay", 0), gateway("shed", 1), gateway("hill", 2), link("quay", "shed"), link("shed", "hill"))
-seen = {}
-for n in range(5000):  # Among 300 neighbours, two share a hint about half of the time.
-    hint = base64.b32decode(resident(who := f"r{n}", "quay").split(":")[1][:8])[:2]
-    if hint in seen and len(seen) > 2:
-        break
-    seen[hint] = who
-os.rename(seen.pop(hint), "ana"), os.rename(seen.popitem()[1] if os.environ.get("CONTROL") else who, "zoe")
+make_twins()
 ana, zoe = (app(who, "card").stdout.strip() for who in ("ana", "zoe"))
 ben, yan = resident("ben", "hill"), resident("yan", "hill")
 quay, shed, hill = node("quay"), node("shed"), node("hill")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 3, 20)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 3, 20)
 phones = {who: page(who, i) for i, who in enumerate(["ana", "zoe", "ben", "yan"])}
 assert send("ben", ana, "Hello") and send("ana", ben, "Hello to you")
 assert send("yan", zoe, "Hello")
@@ -38,15 +34,15 @@ for n in range(1100):
 script.close()
 assert send("yan", zoe, "That is all", "delivered", 60)
 time.sleep(3)
-phones["ana"].terminate(), phones["ana"].wait()
-quay.kill(), quay.wait()
+stop(phones["ana"])
+kill(quay)
 assert until(lambda: lines("zoe", "status")[0]["gateway"] == "shed", 60)
 time.sleep(35)  # Quay now counts as gone.
 assert send("ben", ana, "We are at the school", "saved")
 assert until(lambda: node_status(2)["node"]["kept_for_repair"] == 1, 30), "the heir never took custody"
-phones["ben"].terminate(), phones["ben"].wait()
+stop(phones["ben"])
 time.sleep(2)
-hill.kill(), hill.wait()
+kill(hill)
 held = node_status(1)["node"]["in_mailboxes"]
 node("quay"), page("ana", 0)
 is_shown = until(lambda: any(m["text"] == "We are at the school" for m in lines("ana", "list", ben)), 120)

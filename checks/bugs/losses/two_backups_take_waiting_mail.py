@@ -1,14 +1,15 @@
 """As `backup_takes_waiting_mail`, but Ben writes two sticks at once, with a `harbor app backup` for each, and restores the first.
 Right: he reads Ana's text, from the backup or from the gateway. Needs strace. (CONTROL: he writes one stick.)"""
 
-import os
 import signal
 import subprocess
 import threading
 
-from rig import HARBOR, app, finish, gateway, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, HARBOR, finish, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 # Only the main thread, which writes the backup, is traced.
 SLOW_STICK = [
     "strace",
@@ -25,14 +26,8 @@ def read(who):
     return [it["text"] for it in lines(who, "list", "ana") if it["state"] == "received"]
 
 
-def start_gateway():
-    hall = node("hall")
-    assert until(lambda: node_status(0), 30)
-    return hall
-
-
 region(gateway("hall", 0))
-ana, ben, hall = resident("ana", "hall"), resident("ben", "hall"), start_gateway()
+ana, ben, hall = resident("ana", "hall"), resident("ben", "hall"), start_node("hall", 0, within_s=30)
 app("ana", "add", ben, "--name", "ben"), app("ben", "add", ana, "--name", "ana")
 app("ana", "send", "--to", "ben", "The road is open")
 hall.send_signal(signal.SIGSTOP)

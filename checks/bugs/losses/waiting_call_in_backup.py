@@ -1,14 +1,15 @@
 """A call that was waiting in a backup goes by itself once that is restored, and a desk that closed it days ago has it again as new.
 Right: a backup's waiting messages go again only if asked, and a desk shows a call once."""
 
-import os
-
-from rig import app, finish, gateway, harbor, lines, link, page, region, resident, spawn, until, wrong_clock
+from apps import app, lines, page, resident, take_plan
+from clocks import wrong_clock
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, spawn, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 desk = resident("desk", "hall")
 harbor("region", "desk", "cove.toml", "Desk", desk), harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
+take_plan("desk")
 ben = resident("ben", "hall")
 resident("ana", "quay")
 clock = wrong_clock("+0")
@@ -21,7 +22,7 @@ def back_up():
 # No gateway is in reach yet.
 app("ana", "call", "--until", "waiting", "the water is in the house")
 app("ana", "send", "--to", ben, "--until", "waiting", "I have called for help")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     back_up()
 nodes = [spawn(name, "node", f"cove/nodes/{name}/node.toml", env=clock) for name in ("hall", "quay")]
 page("desk", 0, env=clock)
@@ -40,9 +41,9 @@ def stages(who):
 
 
 assert until(lambda: stages("ana") == ["closed"], 30)
-if os.environ.get("CONTROL"):
+if CONTROL:
     back_up()
-phone.terminate(), phone.wait()
+stop(phone)
 
 wrong_clock("+9d")  # Ana has a new device.
 app("new", "restore", "ana.backup", input="correct horse battery\n", env=clock)

@@ -5,17 +5,19 @@ import json
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from nodes import node
 from proxies import Wifi
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
 wifi = Wifi("quay", 0)
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay")
 phone, _ = page("ana", 0), page("ben", 1)
 assert send("ana", "ben", "Hello")
-wifi.bytes_per_s, wifi.is_up = 50_000, not os.environ.get("CONTROL")
+wifi.bytes_per_s, wifi.is_up = 50_000, not CONTROL
 open("private.jpg", "wb").write(os.urandom(3_000_000))
 app("ana", "send", "--to", "ben", "--file", "private.jpg", "--until", "waiting")
 time.sleep(2)
@@ -28,7 +30,7 @@ def photo(who, other):
 app("ana", "backup", "ana.backup", input="correct horse battery\n")
 assert photo("ana", "ben")[0]["state"] == "waiting"
 app("ana", "cancel", photo("ana", "ben")[0]["id"])
-phone.terminate(), phone.wait()
+stop(phone)
 wifi.is_up = False
 time.sleep(3)
 wifi.bytes_per_s, wifi.is_up = None, True

@@ -1,13 +1,15 @@
 """For one second the app has no file descriptor to spare, and a script tries to reach it. Afterwards there are plenty again.
 In the control, the limit is never lowered. Needs unshare and ip."""
 
-import os
 import resource
 import socket
 import time
 
 import isolated  # noqa: F401
-from rig import app, finish, gateway, node, node_status, page, region, resident, until
+from apps import app, page, resident
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0))
 resident("ana", "quay")
@@ -16,7 +18,7 @@ running = page("ana", 0)
 assert until(lambda: (node_status(0) or {}).get("app_connections"), 10)
 time.sleep(1)
 usual = resource.prlimit(running.pid, resource.RLIMIT_NOFILE)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     resource.prlimit(running.pid, resource.RLIMIT_NOFILE, (3, usual[1]))
 with socket.socket(socket.AF_UNIX) as line:
     line.connect("ana/app.sock")

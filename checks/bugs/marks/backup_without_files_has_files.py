@@ -3,9 +3,11 @@ In the control, the recipient's app is open, so the photos are delivered first."
 
 import os
 
-from rig import app, finish, gateway, node, page, region, resident, send
+from apps import app, page, resident, send
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("quay", 0, storage_mib=2048))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 app("ana", "add", ben)

@@ -2,30 +2,14 @@
 and the gateways are off for another ten minutes. The text must be folded. Every clock is right, and libfaketime moves
 the time on. (CONTROL: Ben's own gateway runs through that day, and the second time, they only restart.)"""
 
-import os
 import time
 
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
 from folds import wording
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
-
-
-def stop(*children):
-    for child in children:
-        child.terminate(), child.wait()
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, spawn, stop, until
 
 
 def start(env, *names):
@@ -37,9 +21,8 @@ def seen():
 
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "hall")
-app("ana", "add", ben), app("ben", "add", ana)
-is_control = bool(os.environ.get("CONTROL"))
+ana, ben = friends("quay", "hall")
+is_control = CONTROL
 # The day also passes on this one's steady clock.
 hall = start({**wrong_clock("+0"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}, "hall") if is_control else []
 off = ["quay"] if is_control else ["quay", "hall"]

@@ -1,29 +1,31 @@
 """During a block, one text of Ben's lies on a gateway that is switched off, and another in his closed app. Ana unblocks him a day later. Both must
 be folded. Every clock is right, and libfaketime moves the days on. (CONTROL: both reach her app during the block, and are discarded.)"""
 
-import os
 import time
 
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
 from folds import wording
-from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn, until, wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
-is_control = bool(os.environ.get("CONTROL"))
+ana, ben = friends("quay", "quay")
+is_control = CONTROL
 quay, running = node("quay"), page("ana", 0)
 assert send("ben", "ana", "Hello")
 app("ana", "trust", "ben", "blocked")
 time.sleep(3)
 if not is_control:
-    running.terminate(), running.wait()
+    stop(running)
 assert send("ben", "ana", "On the gateway", "saved")
 if not is_control:
-    quay.terminate(), quay.wait()
+    stop(quay)
 assert send("ben", "ana", "In the app", "saved" if is_control else "waiting")
 time.sleep(3)
 for child in (running, quay):
-    child.terminate(), child.wait()
+    stop(child)
 later = wrong_clock("+1d")
 app("ana", "trust", "ben", "accepted", env=later)
 (

@@ -1,10 +1,12 @@
 """Ben blocks Ana, her text is thrown away, and he unblocks her. She then restores a backup that has that text, and writes again. Right: no line of his says that
 a message is on its way, as none will ever be shown. (Control: she writes again with no restore.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 
 def states():
@@ -24,7 +26,7 @@ app("ben", "trust", "ana", "accepted")
 time.sleep(3)
 assert send("ana", "ben", "after")
 who = "ana"
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "backup", "ana.backup", input="correct horse\n")
     app(who := "laptop", "restore", "ana.backup", input="correct horse\n")
 page(who, 1)

@@ -1,24 +1,14 @@
 """Ana blocks Ben and closes her app. Two days later she opens it out of a gateway's reach, and unblocks him. All that he wrote in
 the block is then shown. Right: it stays away. Every clock is right. (libfaketime moves the days on.)"""
 
-import os
 import signal
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("hall", 0))
 days = {**wrong_clock("+0"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}
@@ -30,12 +20,12 @@ phone = page("ana", 0)
 assert send("ben", ana, "hello")
 app("ana", "trust", "Ben", "blocked")
 time.sleep(2)
-phone.terminate(), phone.wait()
+stop(phone)
 
 wrong_clock("+1d")
 app("ben", "send", "--to", ana, "written a day into the block", env=days)
 wrong_clock("+2d")
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ana", "status", env=days)  # She has a gateway when she unblocks him.
 else:
     hall.send_signal(signal.SIGSTOP)

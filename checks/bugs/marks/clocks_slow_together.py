@@ -2,34 +2,24 @@
 gateway restarts. That looks like five days with the power off. A text that was saved seconds ago must say by whose clocks it is overdue, and must
 arrive although the gateway has lost its disk. Needs libfaketime. (CONTROL: their clocks are right.)"""
 
-import os
 import shutil
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway
+from rig import CONTROL, finish, harbor, spawn, stop, until
 
 open("cove.toml", "w").write('name = "cove"\n' + gateway("hall", 0))
 for step in ("keys", "sign"):
     harbor("region", step, "cove.toml", "cove", env=wrong_clock("-30d"))
-clock = wrong_clock("+0" if os.environ.get("CONTROL") else "-5d")
+clock = wrong_clock("+0" if CONTROL else "-5d")
 hall = spawn("hall", "node", "cove/nodes/hall/node.toml", env=clock)
 assert until(lambda: node_status(0), 20)
 ana, ben = resident("ana", "hall"), resident("ben", "hall")
 app("ana", "send", "--to", ben, "the road is open", env=clock)
-hall.terminate(), hall.wait()
+stop(hall)
 shutil.rmtree("cove/nodes/hall/data")
 node("hall"), page("ana", 0)
 time.sleep(8)
@@ -47,7 +37,7 @@ def shown():
 
 
 finish(
-    bool(until(shown, 30)) and by == (None if os.environ.get("CONTROL") else "device_and_gateway"),
+    bool(until(shown, 30)) and by == (None if CONTROL else "device_and_gateway"),
     "the text is at most overdue, and Ben gets it",
     f"it was overdue by {by}, and Ben has {shown()}",
 )

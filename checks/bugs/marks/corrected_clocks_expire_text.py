@@ -1,31 +1,21 @@
 """A device and its gateway are both five days slow, and are corrected while the app is closed and the gateway restarts. A text
 that was saved seconds ago is reported expired, and is never delivered. Right: it stays saved, and arrives."""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("hall", 0))
-clock = wrong_clock("+0" if os.environ.get("CONTROL") else "-5d")
+clock = wrong_clock("+0" if CONTROL else "-5d")
 hall = spawn("hall", "node", "cove/nodes/hall/node.toml", env=clock)
 assert until(lambda: node_status(0), 20)
 ana, ben = resident("ana", "hall"), resident("ben", "hall")
 app("ana", "send", "--to", ben, "the road is open", env=clock)
-hall.terminate(), hall.wait()
+stop(hall)
 node("hall"), page("ana", 0)
 time.sleep(8)
 state = lines("ana", "list", ben)[0]["state"]

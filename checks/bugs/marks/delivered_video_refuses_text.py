@@ -5,18 +5,20 @@ import os
 import signal
 import time
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0, storage_mib=16))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-quay = node("quay")
-assert until(lambda: node_status(0), 30)
+quay = start_node("quay", 0, within_s=30)
 open("roof.mp4", "wb").write(os.urandom(7_000_000))
 app("ana", "send", "--to", ben, "--file", "roof.mp4")
 page("ben", 1)
 assert until(lambda: any(m["state"] == "received" for m in lines("ben", "list", ana)), 60)
 time.sleep(8)
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ana", "list")
 quay.send_signal(signal.SIGSTOP)
 app("ana", "send", "--to", ben, "--until", "waiting", "Did you get it?")

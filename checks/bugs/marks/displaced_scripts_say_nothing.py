@@ -1,14 +1,16 @@
 """Ana tries her backup on a spare laptop while `follow` runs on her usual one, which steps back.
 Right: `follow`, `list` and `calls` there say that no mail comes. (CONTROL: the spare never connects, and none says so.)"""
 
-import os
 import subprocess
 
+from apps import app, resident
 from desks import attach
-from rig import CHILDREN, HARBOR, app, finish, gateway, node, region, resident, until
+from nodes import node
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, finish, stop, until
 
 PASSPHRASE = "four words at least\n"
-IS_TRIED = not os.environ.get("CONTROL")
+IS_TRIED = not CONTROL
 
 
 def start(command: str) -> subprocess.Popen[bytes]:
@@ -31,7 +33,7 @@ if IS_TRIED:
     attach("spare", 0)
     until(lambda: warnings("follow"), 60)
 assert follow.poll() is None
-follow.terminate(), follow.wait()
+stop(follow)
 start("list").wait(), start("calls").wait()
 said = {command: warnings(command) for command in ("follow", "list", "calls")}
 finish(set(said.values()) == {int(IS_TRIED)}, "each says once that it has stepped back, if it has", str(said))

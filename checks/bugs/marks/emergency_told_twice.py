@@ -6,31 +6,18 @@ import json
 import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, spawn, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(gateway("quay", 0), tnc, gateway("hill", 1), tnc, channel("quay", "hill"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
 app("ana", "add", ben)
 resident("cy", "quay"), app("cy", "add", resident("di", "hill"))
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ben", "add", ana)
 node("quay"), node("hill"), page("ana", 0), page("ben", 1)
 assert until(lambda: node_status(0) and node_status(1), 30)

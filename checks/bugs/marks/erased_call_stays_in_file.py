@@ -6,7 +6,10 @@ import os
 import socket
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, until
+from apps import app, lines, page, resident, take_plan
+from nodes import node
+from regions import gateway, region, sign
+from rig import finish, harbor, kill, until
 
 CONTROL, WORDS = (
     os.environ.get("CONTROL"),
@@ -24,9 +27,8 @@ def ask(who, command):
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("maria", "--region", "cove/region.plan", "card")
+sign()
+take_plan("maria")
 resident("ana", "hall"), app("ana", "add", resident("ben", "hall"))
 node("hall"), page("maria", 0), page("ben", 2)
 running = page("ana", 1)
@@ -46,6 +48,6 @@ assert copies()
 assert "answer" in ask("ana", {"do": "erase", "message": message["id"]})
 assert not lines("ana", "list", message["contact"])
 time.sleep(3)
-running.kill(), running.wait()
+kill(running)
 app("ana", "status", must=False)
 finish(not copies(), "the erased words are not in app.db", f"it has {copies()} copies of them")

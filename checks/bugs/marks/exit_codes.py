@@ -1,11 +1,12 @@
 """`send` waits for a message that is then cancelled: it must not exit 6, which says that the message is kept and goes later.
 A file that doesn't exist must give 3. (CONTROL: the message is not cancelled, and it is the contact that doesn't exist.)"""
 
-import os
+from apps import app, lines, page, resident
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, until
 
-from rig import app, finish, gateway, lines, node, page, region, resident, spawn, until
-
-IS_CONTROL = bool(os.environ.get("CONTROL"))
+IS_CONTROL = CONTROL
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 app("ana", "add", ben)

@@ -5,16 +5,19 @@ import json
 import os
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn, until, wrong_clock
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay = node("quay")
 page("ben", 1)
 assert send("ana", "ben", "Hello")
-quay.kill(), quay.wait()
-env = wrong_clock("+0" if os.environ.get("CONTROL") else os.environ.get("STEP", "+1h"))
+kill(quay)
+env = wrong_clock("+0" if CONTROL else os.environ.get("STEP", "+1h"))
 # Written with no gateway in reach, so that they set out together.
 open("photo.jpg", "wb").write(os.urandom(6 << 20))
 page("ana", 0, env=env)

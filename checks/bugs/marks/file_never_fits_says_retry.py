@@ -3,12 +3,14 @@ not tell her to try again in five minutes. In the control the gateway has 16 MiB
 
 import os
 
-from rig import app, finish, gateway, lines, node, node_status, region, resident, until
+from apps import app, lines, resident
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish
 
-region(gateway("quay", 0, storage_mib=16 if os.environ.get("CONTROL") else 8))
+region(gateway("quay", 0, storage_mib=16 if CONTROL else 8))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-node("quay")
-assert until(lambda: node_status(0), 30)
+start_node("quay", 0, within_s=30)
 open("roof.jpg", "wb").write(os.urandom(5_000_000))
 code = app("ana", "send", "--to", ben, "--file", "roof.jpg", must=False).returncode
 refusal = lines("ana", "list", ben)[-1]["refusal"]

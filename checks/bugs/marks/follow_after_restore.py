@@ -1,15 +1,16 @@
 """A script follows Ana's mail with `follow --after`. Her folder is lost and restored from a backup, and an emergency comes.
 Given the last revision that it saw, `follow` must print it, or fail. (CONTROL: the folder is not lost.)"""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn
+from apps import app, friends, lines, page, send
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ben", 1)
 first = page("ana", 0)
 assert send("ben", "ana", "Hello")
@@ -17,8 +18,8 @@ app("ana", "backup", "backup", input="seven green herring boxes\n")
 for n in range(20):
     assert send("ben", "ana", f"Text {n}")
 seen = lines("ana", "follow", "--after", 0, "--timeout-s", 2)[-1]["revision"]
-first.kill(), first.wait()
-if not os.environ.get("CONTROL"):
+kill(first)
+if not CONTROL:
     shutil.rmtree("ana")
     app("ana", "restore", "backup", input="seven green herring boxes\n")
 follower = spawn("follow", "app", "--folder", "ana", "follow", "--after", seen, "--timeout-s", 25)

@@ -1,34 +1,19 @@
 """Only radio joins Ana's gateway to Ben's. Her text is saved, and her gateway loses power before it has crossed. She restores an earlier backup on a laptop, and
 writes to Ben at his gateway. Hers then comes back. Every clock is right. Right: Ben has the two texts in the order of their writing. (CONTROL: her gateway is only paused.)"""
 
-import os
 import signal
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, friends, lines, page, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 PASSPHRASE = "seven green herring boxes\n"
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(gateway("quay", 0), tnc, gateway("hall", 1), tnc, channel("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "hall")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "hall")
 quay, _ = node("quay"), node("hall")
 assert until(lambda: node_status(0) and node_status(1) and len(air.modems) == 2, 60)
 page("ben", 1)

@@ -3,40 +3,27 @@ gateway. Hers comes back half a minute after it stopped. Her gateway's clock is 
 else a divider between them says that their order may be wrong.
 Needs libfaketime. (CONTROL: it is right too.)"""
 
-import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, spawn, until
 
-CONTROL = os.environ.get("CONTROL")
 PASSPHRASE = "seven green herring boxes\n"
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "hall")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "hall")
 FAST = wrong_clock("+0" if CONTROL else "+50")
 quay, hall = spawn("quay", "node", "cove/nodes/quay/node.toml", env=FAST), node("hall")
 assert send("ana", "ben", "Hello", "saved", 60)
 assert until(lambda: lines("ben", "list", "ana"), 60)
 assert until(lambda: lines("ana", "list", "ben")[0]["state"] == "delivered", 60)
 app("ana", "backup", "backup", input=PASSPHRASE)
-hall.kill(), hall.wait()
+kill(hall)
 written = ["Hello", "Come to the house", "Do not come, it is flooded"]
 assert send("ana", "ben", written[1], "saved", 60)
-quay.kill(), quay.wait()
+kill(quay)
 node("hall"), page("ben", 1)
 time.sleep(10)
 app("laptop", "restore", "backup", input=PASSPHRASE)

@@ -2,25 +2,26 @@
 gateway. Hers comes back half a minute after it stopped. Ben's clock is five minutes slow. Right: he has the two texts in the order of their writing.
 Needs libfaketime. (CONTROL: his clock is right.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, page, region, resident, send, until, wrong_clock
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
-CONTROL = os.environ.get("CONTROL")
 PASSPHRASE = "seven green herring boxes\n"
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "hall")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "hall")
 quay, hall = node("quay"), node("hall")
 assert send("ana", "ben", "Hello", "saved", 60)
 assert until(lambda: lines("ben", "list", "ana"), 60)
 assert until(lambda: lines("ana", "list", "ben")[0]["state"] == "delivered", 60)
 app("ana", "backup", "backup", input=PASSPHRASE)
-hall.kill(), hall.wait()
+kill(hall)
 written = ["Hello", "Come to the house", "Do not come, it is flooded"]
 assert send("ana", "ben", written[1], "saved", 60)
-quay.kill(), quay.wait()
+kill(quay)
 node("hall"), page("ben", 1, env=wrong_clock("+0" if CONTROL else "-5m"))
 time.sleep(10)
 app("laptop", "restore", "backup", input=PASSPHRASE)

@@ -1,12 +1,14 @@
 """Ana restores one backup for the third time, on a laptop that stays open at home. She then restores it on another at the hill, and runs `list`. Each reaches only its own
 gateway, and all clocks and links are sound. Right: the earlier steps back, and Ben's text goes to the later. (CONTROL: the earlier is her second restore.)"""
 
-import os
 import subprocess
 import time
 
+from apps import app, lines, resident, send
 from desks import attach
-from rig import BASE, app, finish, gateway, lines, link, node, region, resident, send
+from nodes import node
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, kill
 
 PASSPHRASE = "four words at least\n"
 AT_HILL = 4242
@@ -25,8 +27,8 @@ node("hall"), node("hill")
 ana, _ = resident("ana", "hall"), resident("ben", "hall")
 running, earlier = attach("ana", 0), "ana"
 app("ana", "backup", "backup", input=PASSPHRASE)
-for i in range(2 if os.environ.get("CONTROL") else 3):
-    running.kill(), running.wait()
+for i in range(2 if CONTROL else 3):
+    kill(running)
     earlier = f"laptop{i}"
     app(earlier, "restore", "backup", input=PASSPHRASE)
     running = attach(earlier, 1)

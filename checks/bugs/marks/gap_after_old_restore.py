@@ -5,25 +5,15 @@ and "may be on your old device", for good. Needs libfaketime. (CONTROL: she neve
 import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, spawn, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 ana = resident("old", "quay")
-if os.environ.get("CONTROL"):
+if CONTROL:
     os.rename("old", "ana")
 else:
     (
@@ -35,7 +25,7 @@ app("ana", "add", resident("ben", "hill")), app("ben", "add", ana, "--name", "an
 hill = node("hill")
 [first] = lines("ben", "send", "--to", "ana", "--timeout-s", 60, "Take the north road")
 assert first["state"] == "saved"
-hill.kill(), hill.wait()
+kill(hill)
 app("ben", "cancel", first["id"])  # So that his app does not repeat it at the next gateway.
 quay, running = node("quay"), page("ana", 0)
 assert send("ben", "ana", "I am at the school", "delivered", 90)
@@ -51,7 +41,7 @@ def gap(**options):
 
 early = gap()
 for child in (quay, running):
-    child.kill(), child.wait()
+    kill(child)
 env = wrong_clock("+4d")
 spawn("quay", "node", "cove/nodes/quay/node.toml", env=env), page("ana", 0, env=env)
 until(lambda: gap() == ["missing"], 30)

@@ -4,16 +4,18 @@ The photo's place must be pending, not said to be thrown away. (CONTROL: she nev
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from nodes import node
 from proxies import FarWifi
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0))
 wifi = FarWifi(bytes_per_s=100_000)
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ana", 0), page("ben", 1)
 assert send("ben", "ana", "Hello")
-for level in [] if os.environ.get("CONTROL") else ["blocked", "accepted"]:
+for level in [] if CONTROL else ["blocked", "accepted"]:
     app("ana", "trust", "ben", level)
 time.sleep(10)
 open("photo.jpg", "wb").write(os.urandom(500_000))

@@ -2,10 +2,12 @@
 Each command that is carried out must be answered. (CONTROL: it keeps its side open.)"""
 
 import json
-import os
 import socket
 
-from rig import app, finish, gateway, lines, node, page, region, resident
+from apps import app, lines, page, resident
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
@@ -21,7 +23,7 @@ for label in range(40):
             ).encode()
             + b"\n"
         )
-        if not os.environ.get("CONTROL"):
+        if not CONTROL:
             line.shutdown(socket.SHUT_WR)
         answered += any("answer" in json.loads(said) for said in line.makefile())
 sent = len(lines("ana", "list", "ben"))

@@ -3,7 +3,11 @@ In the control it is 100 bytes smaller."""
 
 import os
 
-from rig import BASE, Air, channel, finish, gateway, lines, modem, node, node_status, region, resident, until
+from apps import lines, resident
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(gateway("quay", 0), tnc, gateway("farm", 1), tnc, channel("quay", "farm"))
@@ -18,7 +22,7 @@ def offer(size):
 
 
 largest = offer(3_000_000)["refusal"]["largest_bytes"]
-second = offer(largest - 100 * bool(os.environ.get("CONTROL")))
+second = offer(largest - 100 * CONTROL)
 finish(
     second["state"] != "refused",
     f"a file of the named {largest} bytes is saved",

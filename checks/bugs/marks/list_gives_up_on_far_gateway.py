@@ -1,18 +1,18 @@
 """Ben reaches his gateway over a link with 0.7 s of delay each way, on which `follow` gets its mail. A text waits for him, and his app is closed.
 `list` must collect it, or else not exit with 0. (CONTROL: the delay is 0.1 s.)"""
 
-import os
-
+from apps import app, friends, lines
+from nodes import node
 from proxies import FarWifi
-from rig import app, finish, gateway, lines, node, region, resident
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
 wifi = FarWifi()
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay")
 app("ana", "send", "--to", "ben", "The road is closed")
-wifi.delay_s = 0.1 if os.environ.get("CONTROL") else 0.7
+wifi.delay_s = 0.1 if CONTROL else 0.7
 runs = [app("ben", "list", "ana", must=False) for _ in range(4)]
 followed = lines("ben", "follow", "--after", 0, "--count", 1, "--timeout-s", 60)
 assert followed, "the link must work"

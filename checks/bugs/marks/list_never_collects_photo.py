@@ -4,17 +4,19 @@ so it must show the photo. (CONTROL: the Wi-Fi has no limit.)"""
 import os
 import time
 
+from apps import app, friends, lines, page
+from nodes import node
 from proxies import FarWifi
-from rig import app, finish, gateway, lines, node, page, region, resident
+from regions import gateway, region
+from rig import CONTROL, finish
 
 region(gateway("quay", 0))
 wifi = FarWifi()
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ana", 0)
 open("photo.jpg", "wb").write(os.urandom(1_500_000))
 app("ana", "send", "--to", "ben", "--file", "photo.jpg")
-wifi.bytes_per_s = None if os.environ.get("CONTROL") else 1_250_000
+wifi.bytes_per_s = None if CONTROL else 1_250_000
 runs = []
 for _ in range(10):
     done = app("ben", "list", "ana", must=False)

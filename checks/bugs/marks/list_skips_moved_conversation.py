@@ -2,29 +2,16 @@
 Right: each conversation is printed once. (CONTROL: Ben writes afterwards.)"""
 
 import json
-import os
 import shutil
 import subprocess
 
-from rig import (
-    CHILDREN,
-    HARBOR,
-    app,
-    finish,
-    gateway,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import start_node
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, HARBOR, finish
 
 region(gateway("quay", 0))
-node("quay")
-assert until(lambda: node_status(0), 60)
+start_node("quay", 0, within_s=60)
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 page("ana", 0)
 app("ana", "add", ben, "--name", "Ben")
@@ -36,7 +23,7 @@ CHILDREN.append(
     listing := subprocess.Popen([HARBOR, "app", "--folder", "ana", "list"], stdout=subprocess.PIPE, bufsize=0)
 )
 printed = listing.stdout.read(1)
-assert os.environ.get("CONTROL") or send("ben", ana, "The roof is off", "delivered", 30, "--emergency")
+assert CONTROL or send("ben", ana, "The roof is off", "delivered", 30, "--emergency")
 names = [json.loads(line)["name"] for line in (printed + listing.stdout.read()).splitlines()]
 finish(
     len(set(names)) == len(names) == 210,

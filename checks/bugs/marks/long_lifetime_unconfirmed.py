@@ -3,21 +3,12 @@ after 73 hours and not after 71, and Ben still gets the text. Needs libfaketime.
 
 import time
 
-from rig import (
-    Browser,
-    finish,
-    gateway,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    stop,
-    until,
-    wrong_clock,
-)
+from apps import lines, page, resident, send
+from browser import Browser
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, region
+from rig import finish, spawn, stop, until
 
 region("lifetime_days = 14\n", gateway("quay", 0))
 # The gateway counts the time too, so to the apps, which are closed at each step, it has really passed.

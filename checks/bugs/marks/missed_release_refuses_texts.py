@@ -5,7 +5,10 @@ In the control her gateway is back before Ben comes."""
 import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(
     gateway("quay", 0, storage_mib=16),
@@ -28,15 +31,15 @@ app("ana", "send", "--to", ben, "--file", "video.mp4", "--until", "saved")
 assert until(
     lambda: node_status(1)["node"]["in_mailboxes"] > 0 and node_status(0)["node"]["kept_for_repair"] > 0, 30
 )
-quay.kill(), quay.wait()
+kill(quay)
 assert until(lambda: is_at("hall"), 60)
-if os.environ.get("CONTROL"):
+if CONTROL:
     node("quay")
     assert until(lambda: is_at("quay"), 120)
 page("ben", 1)
 assert until(lambda: lines("ana", "list", ben)[-1]["state"] == "delivered", 60)
 time.sleep(70)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     node("quay")
 assert until(lambda: is_at("quay"), 120)
 time.sleep(60)

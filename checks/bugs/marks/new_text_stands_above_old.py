@@ -2,10 +2,9 @@
 hall, where she writes that she has left. Right: once the link is back, those are Ben's last lines, below all that she wrote before. (CONTROL: she takes the
 laptop.)"""
 
-import os
-
+from rig import CONTROL
 from two_devices import finish_in_order, write_at_the_hall, write_on_the_laptop
 
 written = write_on_the_laptop()
-write_at_the_hall("laptop" if os.environ.get("CONTROL") else "ana", written)
+write_at_the_hall("laptop" if CONTROL else "ana", written)
 finish_in_order(written)

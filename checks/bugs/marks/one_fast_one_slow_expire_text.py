@@ -6,21 +6,11 @@ Then the same with the parts swapped: the device five days slow, and the gateway
 import os
 import time
 
-from rig import (
-    TMP,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, lines, page, resident
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway
+from rig import CONTROL, TMP, finish, harbor, spawn, stop, until
 
 
 def clock(offset):
@@ -39,7 +29,7 @@ def play(i, name, device, gate):
     cards = resident(ana, "hall", name), resident(ben, "hall", name)
     app(ben, "add", cards[0])
     app(ana, "send", "--to", cards[1], "the road is open", env=clock(device))
-    hall.terminate(), hall.wait()
+    stop(hall)
     node("hall", name), page(ana, 2 * i)
     assert until(lambda: lines(ana, "status")[0]["gateway"], 30)
     time.sleep(4)
@@ -48,6 +38,6 @@ def play(i, name, device, gate):
     return state, bool(until(lambda: any(line["text"] for line in lines(ben, "list", ana)), 20))
 
 
-fast = "+0" if os.environ.get("CONTROL") else "+1h"
+fast = "+0" if CONTROL else "+1h"
 got = [play(0, "cove", fast, "-5d"), play(1, "bay", "-5d", fast)]
 finish(got == [("saved", True)] * 2, "both texts are still saved, and arrive", f"(state, arrived) = {got}")

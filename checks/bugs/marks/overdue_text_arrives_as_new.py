@@ -1,29 +1,17 @@
 """Every clock is right. Ben's text is saved, his app is off for 11 days, and the gateway loses its disk. His app has not counted those days, so it sends the text again,
 with a date that comes round in 10.6 days. Right: Ana gets it, and is told how old it is. Needs libfaketime. (CONTROL: 5 days.)"""
 
-import os
 import shutil
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    node,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    stop,
-    until,
-    wrong_clock,
-)
+from apps import friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, stop, until
 
-DAYS = 5 if os.environ.get("CONTROL") else 11
+DAYS = 5 if CONTROL else 11
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay = node("quay")
 assert send("ben", "ana", "The road is open", "saved")
 stop(quay)

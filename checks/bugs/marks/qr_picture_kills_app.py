@@ -3,16 +3,17 @@ In the control, the picture is blank. Needs unshare and ip."""
 
 import base64
 import json
-import os
 import socket
 import time
 
 import isolated  # noqa: F401
-from rig import finish, gateway, page, region, resident
+from apps import page, resident
+from regions import gateway, region
+from rig import CONTROL, finish
 
 WIDTH, HEIGHT, SQUARES = 52, 99, [(20, 43, 2), (8, 47, 2), (26, 60, 2), (18, 63, 1)]
 pixels = bytearray([255] * WIDTH * HEIGHT)
-for left, top, module in [] if os.environ.get("CONTROL") else SQUARES:
+for left, top, module in [] if CONTROL else SQUARES:
     for y in range(7 * module):
         for x in range(7 * module):
             ring = max(abs(x // module - 3), abs(y // module - 3))

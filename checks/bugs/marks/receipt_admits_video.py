@@ -4,7 +4,10 @@ it restarts. That has no room, so it should be refused, and Ben's small photo sh
 import os
 import time
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, stop, until
 
 
 def send_file(who, size, state):
@@ -18,24 +21,22 @@ def last_state(who):
 
 region(gateway("quay", 0, storage_mib=16))
 _, ben, dee = (resident(who, "quay") for who in ("ana", "ben", "dee"))
-quay = node("quay")
-assert until(lambda: node_status(0), 30)
+quay = start_node("quay", 0, within_s=30)
 phone = page("dee", 2)
 assert until(lambda: lines("dee", "status")[0]["gateway"], 30)
-phone.terminate(), phone.wait()
+stop(phone)
 assert send("ana", ben, "Are you well?", "saved")
-quay.terminate(), quay.wait()
+stop(quay)
 quay = node("quay")
 send_file("ana", 6_000_000, "saved")
 assert last_state("ana") == "saved"
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     page("ben", 1)
     assert until(lambda: node_status(0)["node"]["counts"].get("submitted", 0) > 1, 60)
 time.sleep(2)
-quay.terminate(), quay.wait()
+stop(quay)
 send_file("ana", 7_000_000, "waiting")
-node("quay")
-assert until(lambda: node_status(0), 30)
+start_node("quay", 0, within_s=30)
 page("ana", 0)
 until(lambda: last_state("ana") != "waiting", 30)
 send_file("ben", 300_000, "saved")

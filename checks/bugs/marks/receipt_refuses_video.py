@@ -3,18 +3,18 @@ It should be saved, as files may fill 55% of a store. In the control Dee has not
 
 import os
 
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0, storage_mib=16))
 ana, dee = resident("ana", "quay"), resident("dee", "quay")
-node("quay")
-assert until(lambda: node_status(0), 30)
-assert os.environ.get("CONTROL") or send("dee", ana, "Send me the roof", "saved")
+start_node("quay", 0, within_s=30)
+assert CONTROL or send("dee", ana, "Send me the roof", "saved")
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"], 30)
-assert os.environ.get("CONTROL") or until(
-    lambda: node_status(0)["node"]["counts"].get("submitted", 0) > 1, 60
-)
+assert CONTROL or until(lambda: node_status(0)["node"]["counts"].get("submitted", 0) > 1, 60)
 open("roof.mp4", "wb").write(os.urandom(7_000_000))
 done = app("ana", "send", "--to", dee, "--file", "roof.mp4", must=False)
 finish(

@@ -2,19 +2,18 @@
 exits with 1, but the contact has it. The script sends a shorter text, or tries again, and the contact gets each try.
 Right: a send that fails has gone to nobody, or prints who has it. (CONTROL: the caller is named first.)"""
 
-import os
-import time
-
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("maria", "--region", "cove/region.plan", "add", resident("ben", "hall")), resident("ana", "hall")
 node("hall"), page("maria", 0), page("ben", 1)
 app("ana", "call", "The water is in the house")
-to = ["ben", lines("maria", "calls")[0]["contact"]][:: -1 if os.environ.get("CONTROL") else 1]
+to = ["ben", lines("maria", "calls")[0]["contact"]][:: -1 if CONTROL else 1]
 tries = [
     app("maria", "send", "--to", to[0], "--to", to[1], "Go to the school now. " * 12, must=False)
     for _ in range(2)

@@ -4,32 +4,22 @@ Ben must see its place as pending, not as missing. Needs libfaketime. (CONTROL: 
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
+from nodes import node
 from proxies import FarWifi
-from rig import (
-    app,
-    finish,
-    gateway,
-    lines,
-    node,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from regions import gateway, region
+from rig import CONTROL, finish, kill, spawn, until
 
 region(gateway("quay", 0))
 wifi = FarWifi(bytes_per_s=100_000)
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay = node("quay")
 assert send("ana", "ben", "Hello", "saved") and lines("ben", "list", "ana")
 open("photo.jpg", "wb").write(os.urandom(1_500_000))
 assert app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--timeout-s", 3, must=False).returncode == 6
-quay.kill(), quay.wait()
-env = wrong_clock("+1d" if os.environ.get("CONTROL") else "+4d")
+kill(quay)
+env = wrong_clock("+1d" if CONTROL else "+4d")
 spawn("quay", "node", "cove/nodes/quay/node.toml", env=env), page("ana", 0, env=env), page("ben", 1, env=env)
 assert send("ana", "ben", "Here is the roof")
 time.sleep(2)

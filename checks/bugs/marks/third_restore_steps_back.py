@@ -1,13 +1,15 @@
 """Ana restores one backup three times, each time with other gateways up, and no earlier device runs again. The gateways then come back one by one.
 Right: her only device keeps the identity. (CONTROL: she restores only twice.)"""
 
-import os
 import shutil
 import subprocess
 import time
 
+from apps import app, lines, resident
 from desks import attach
-from rig import app, finish, gateway, lines, link, node, region, resident
+from nodes import node
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill
 
 PASSPHRASE = "four words at least\n"
 NAMES = ["hall", "hill", "quay"]
@@ -32,8 +34,8 @@ ana = attach("ana", 0)
 app("ana", "backup", "backup", input=PASSPHRASE)
 time.sleep(2)
 restores = [["hall", "hill"], ["hill"], ["quay"]]
-for i, up in enumerate(restores[::2] if os.environ.get("CONTROL") else restores):
-    ana.kill(), ana.wait()
+for i, up in enumerate(restores[::2] if CONTROL else restores):
+    kill(ana)
     run_only(*up)
     shutil.rmtree("ana")
     app("ana", "restore", "backup", input=PASSPHRASE)

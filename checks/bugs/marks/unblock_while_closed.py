@@ -1,25 +1,26 @@
 """Ana blocks Ben and closes her app. Ben writes. Later she unblocks him with `harbor app trust`, and opens the app.
 All that Ben wrote during the block must stay away. (CONTROL: her app is open while she unblocks him.)"""
 
-import os
 import time
 
-from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+from apps import app, friends, lines, page, send
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 node("quay"), page("ben", 1)
 first = page("ana", 0)
 assert send("ben", "ana", "Before the block")
 app("ana", "trust", "ben", "blocked")
 time.sleep(2)
-first.kill(), first.wait()
+kill(first)
 time.sleep(5)
 for n in range(3):
     assert send("ben", "ana", f"Abuse {n}", "saved")
 time.sleep(15)
-if os.environ.get("CONTROL"):
+if CONTROL:
     page("ana", 2)
     assert until(lambda: app("ana", "status", must=False).returncode == 0, 10)
     app("ana", "trust", "ben", "accepted")

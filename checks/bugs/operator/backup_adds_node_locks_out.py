@@ -5,11 +5,11 @@ The shelter must get the mending plan. In the control the stale plan adds no nod
 import os
 import shutil
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
+from apps import publish, resident
+from nodes import node, node_status, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 base = [gateway("town", 0), gateway("shelter", 1), link("shelter", "town")]
 farm, mill = (gateway(name, i) + link(name, "town") for i, name in [(2, "farm"), (3, "mill")])
@@ -25,8 +25,7 @@ shutil.copytree("cove", "backup"), shutil.copytree("cove/nodes", "sites/nodes")
 resident("operator", "shelter")
 write(farm)
 shutil.copytree("cove/nodes/town", "sites/nodes/town", dirs_exist_ok=True)
-node("shelter", "sites")
-assert until(lambda: node_status(1), 30)
+start_node("shelter", 1, within_s=30, of="sites")
 
 shutil.rmtree("cove"), os.rename("backup", "cove")
 write(*([] if CONTROL else [mill]))

@@ -9,24 +9,11 @@ import subprocess
 import threading
 import time
 
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from apps import page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, harbor, stop, until
 
 
 class Timed(list):
@@ -58,7 +45,7 @@ def rename(old, new):
 def restart():
     for name, child in children.items():
         count = len(air.modems)
-        child.terminate(), child.wait()
+        stop(child)
         children[name] = node(name, "sites")
         assert until(lambda count=count: len(air.modems) > count, 30)
 

@@ -1,32 +1,17 @@
 """A town is on two channels, and a rock only on the second. The operator removes the first, renames the second, signs with --renumber and publishes. A new name is a
 new tuning, so both must stay on the old for 5 minutes, and an emergency must cross meanwhile. Needs nft. In the control the first channel stays."""
 
-import os
 import shutil
 import subprocess
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, harbor, until
 from sites import runs_newest
 
-CONTROL = os.environ.get("CONTROL") == "1"
 airs = Air(BASE + 12), Air(BASE + 13)
 
 

@@ -1,11 +1,13 @@
 """Maria's desk was last at a shelter, which goes down. Ana calls at their home gateway, and Tom at the next desk is shown the call at once, and closes it.
 Right: the gateway lists no stuck emergency. In the control the shelter stays up."""
 
-import os
 import time
 
-from desks import attach, stages
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, region, resident, sign, until
+from apps import app, lines, resident
+from desks import appoint_desks, attach, stages
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, kill, until
 
 region(
     gateway("quay", 0),
@@ -15,21 +17,17 @@ region(
     link("quay", "hall"),
 )
 DESKS = {"maria": "quay", "tom": "hall"}
-for name, home in DESKS.items():
-    harbor("region", "desk", "cove.toml", name, resident(name, home))
-sign()
-for name in DESKS:
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks(DESKS)
 resident("ana", "quay")
 school = node("school")
 stay = attach("maria", 0)
-stay.kill(), stay.wait()
+kill(stay)
 node("quay"), node("hall")
 assert until(lambda: (s := node_status(0)) and s["node"]["reachable_nodes"] == 3, 20)
 attach("tom", 1), attach("ana", 2)
 time.sleep(3)
-if not os.environ.get("CONTROL"):
-    school.kill(), school.wait()
+if not CONTROL:
+    kill(school)
 time.sleep(5)
 app("ana", "call", "--until", "saved", "The water is rising")
 [call] = until(lambda: lines("tom", "calls"), 120)

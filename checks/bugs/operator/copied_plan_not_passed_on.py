@@ -1,14 +1,13 @@
 """A plan renews a hub's key. It is copied to the hub, which is reloaded, as plans.md allows in place of publishing. It must spread, as a published one does. The control publishes it."""
 
-import os
 import shutil
 import signal
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
+from apps import publish, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("hub", 0), gateway("east", 1), gateway("west", 2), link("east", "hub"), link("west", "east"))
 shutil.copytree("cove/nodes", "sites/nodes")

@@ -1,13 +1,14 @@
 """A link is removed with `--renumber`. The plan is copied to the node that dialled it, which is reloaded and then restarted, as plans.md says.
 The node must start, as it does when the same plan is published."""
 
-import os
 import shutil
 import signal
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 parts = [
     gateway("town", 0),
     gateway("isle", 1),
@@ -32,7 +33,7 @@ else:
     shutil.copy("cove/region.plan", "sites/nodes/isle/region.plan")
     nodes[1].send_signal(signal.SIGHUP)
 has_spread = until(lambda: all(node_status(i)["plan_serial"] == serial for i in range(3)), 40)
-nodes[1].terminate(), nodes[1].wait(), node("isle", "sites")
+stop(nodes[1]), node("isle", "sites")
 is_running = bool(until(lambda: node_status(1), 10))
 finish(
     has_spread and is_running,

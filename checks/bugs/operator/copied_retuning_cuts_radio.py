@@ -1,32 +1,17 @@
 """A town and an island share only a radio. The operator renames the channel, which counts as a new tuning, copies the plan to the town and reloads that node, as
 plans.md allows. The island must get the plan, and an emergency must cross meanwhile. Needs nft. In the control the plan is published."""
 
-import os
 import shutil
 import signal
 import subprocess
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(gateway("town", 0), radio, gateway("isle", 1), radio, channel("town", "isle"))
 shutil.copytree("cove/nodes", "sites/nodes")

@@ -2,16 +2,18 @@
 
 import os
 
-from rig import finish, gateway, harbor, link, node, node_status, region, resident, send, until
+from apps import resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 ben, _ = resident("ben", "town"), resident("ana", "isle")
 isle = node("isle")
 assert until(lambda: node_status(1), 10) and send("ana", ben, "We need water", "saved")
 os.mkdir("stick")
 harbor("export", "cove/nodes/isle/node.toml", "stick", "--to", "town")
-isle.kill(), isle.wait(), node("town")
+kill(isle), node("town")
 assert until(lambda: node_status(0), 10)
 path, whole, passed = "stick/00000001.bundles", open("stick/00000001.bundles", "rb").read(), []
 for place in range(12 if CONTROL else 0, len(whole)):

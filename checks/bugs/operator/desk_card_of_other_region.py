@@ -2,11 +2,11 @@
 A card from the practice region is listed and signed without a word, and calls then go to a desk that can never attach.
 In the control, the card is of the real region."""
 
-import os
+from apps import app, page, resident
+from nodes import node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor
 
-from rig import app, finish, gateway, harbor, node, page, region, resident
-
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), name="trial")
 region(gateway("town", 0))
 card = resident("desk", "town", "cove" if CONTROL else "trial")

@@ -1,40 +1,28 @@
 """Maria, a dispatcher, has moved to a shelter, which then goes down. Ana sends her an emergency text at their home gateway, where it can't leave.
 Right: that gateway lists it as stuck from 30 s on. (CONTROL: Maria is no dispatcher.)"""
 
-import os
 import time
 
+from apps import page, resident, send, take_plan
 from desks import attach
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    sign,
-    until,
-)
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("quay", 0), gateway("school", 1), link("quay", "school"))
 maria = resident("maria", "quay")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     harbor("region", "desk", "cove.toml", "maria", maria)
     sign()
-    app("maria", "--region", "cove/region.plan", "card")
+    take_plan("maria")
 resident("ana", "quay")
 school = node("school")
 stay = attach("maria", 1)
-stay.kill(), stay.wait()
+kill(stay)
 node("quay")
 assert until(lambda: (s := node_status(0)) and s["node"]["reachable_nodes"] == 2, 20)
 time.sleep(3)
-school.kill(), school.wait()
+kill(school)
 page("ana", 0)
 assert send("ana", maria, "The water is rising", "saved", 20, "--emergency")
 time.sleep(75)

@@ -5,11 +5,11 @@ import os
 import re
 import time
 
+from apps import resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, finish, gateway, harbor, link, node, node_status, region, resident, send, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
+from rig import BASE, CONTROL, finish, harbor, until
 
 names = ["quay", "isle", "hall", "far"]
 region(

@@ -4,25 +4,12 @@ and an export there for town must take it, not leave it as "bound the other way"
 import os
 import time
 
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import lines, resident, send
+from nodes import node, node_status, start_node
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, harbor, kill, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 Air(BASE + 12)
 radio = modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(
@@ -40,9 +27,8 @@ time.sleep(100)
 os.mkdir("stick")
 done = harbor("export", "cove/nodes/hall/node.toml", "stick", "--to", "town", must=False)
 for each in island:
-    each.kill(), each.wait()
-node("town")
-assert until(lambda: node_status(0), 10)
+    kill(each)
+start_node("town", 0, within_s=10)
 harbor("import", "cove/nodes/town/node.toml", "stick")
 shown = until(lambda: lines("ben", "list"), 60)
 finish(

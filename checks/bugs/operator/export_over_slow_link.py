@@ -7,24 +7,12 @@ import subprocess
 import threading
 import time
 
-from rig import (
-    BASE,
-    HARBOR,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import BASE, CONTROL, HARBOR, finish, harbor, kill, until
 
-CONTROL, RATE = os.environ.get("CONTROL") == "1", 256_000
+RATE = 256_000
 NAMES = ["school", "hall", "town"]
 region(
     *(gateway(name, i) for i, name in enumerate(NAMES)),
@@ -71,9 +59,8 @@ done = subprocess.run(
 )
 files = sorted(os.listdir("stick"))
 for each in island:
-    each.kill(), each.wait()
-node("town")
-assert until(lambda: node_status(2), 10)
+    kill(each)
+start_node("town", 2, within_s=10)
 harbor("import", "cove/nodes/town/node.toml", "stick", must=False)
 is_shown = until(lambda: any(it["last"]["text"] == "Trapped upstairs" for it in lines("ben", "list")), 15)
 is_named = done.returncode == 0 or "school" in done.stderr

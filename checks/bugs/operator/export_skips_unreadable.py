@@ -5,30 +5,18 @@ import os
 import subprocess
 import time
 
-from rig import (
-    CHILDREN,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import lines, page, resident, send
+from nodes import node_status, start_node
+from regions import gateway, link, region
+from rig import CHILDREN, CONTROL, finish, harbor, kill, until
 
 region(gateway("isle", 0), gateway("town", 1), link("isle", "town"))
 ana, ben = resident("ana", "isle"), resident("ben", "town")
-isle = node("isle")
-assert until(lambda: node_status(0), 10)
+isle = start_node("isle", 0, within_s=10)
 for n in range(5):
     assert send("ana", ben, f"Text {n}", "saved", 20, *["--emergency"] * (n == 0))
 os.mkdir("stick")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     CHILDREN.insert(
         0,
         fault := subprocess.Popen(
@@ -52,9 +40,8 @@ if not os.environ.get("CONTROL"):
     time.sleep(2)
 done = harbor("export", "cove/nodes/isle/node.toml", "stick", "--to", "town", "--all", must=False)
 problems = node_status(0)["problems"]
-isle.kill(), isle.wait()
-node("town")
-assert until(lambda: node_status(1), 10)
+kill(isle)
+start_node("town", 1, within_s=10)
 harbor("import", "cove/nodes/town/node.toml", "stick", must=False)
 page("ben", 1)
 

@@ -4,9 +4,11 @@
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, region, resident, send, until
+from apps import app, lines, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(
     gateway("shed", 0, storage_mib=64 if CONTROL else 1),
     gateway("hall", 1),
@@ -28,9 +30,8 @@ time.sleep(45)
 os.mkdir("stick")
 done = harbor("export", "cove/nodes/hall/node.toml", "stick", "--to", "town", "--all", must=False)
 for each in island:
-    each.kill(), each.wait()
-node("town")
-assert until(lambda: node_status(2), 10)
+    kill(each)
+start_node("town", 2, within_s=10)
 harbor("import", "cove/nodes/town/node.toml", "stick")
 
 

@@ -8,14 +8,10 @@ import re
 import signal
 import time
 
-from rig import (
-    finish,
-    link,
-    until,
-)
+from regions import link
+from rig import CONTROL, finish, until
 from watching import open_page, start_run, text_to_ben
 
-CONTROL = os.environ.get("CONTROL")
 timeline = [text_to_ben(1, 1), text_to_ben(40, 2), {"t": 45, "do": "end"}]
 run = start_run(["hall", "quay", "quarry"], link("hall", "quay") + link("hall", "quarry"), timeline)
 browser = open_page("run")

@@ -9,22 +9,14 @@ import struct
 import threading
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    finish,
-    gateway,
-    harbor,
-    node_status,
-    region,
-    resident,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import app, resident
+from clocks import wrong_clock
+from nodes import node_status
+from radios import Air
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, harbor, kill, spawn, until
 
-CONTROL, SPEED = os.environ.get("CONTROL") == "1", int(os.environ.get("SPEED", 10))
+SPEED = int(os.environ.get("SPEED", 10))
 FIRST, SECOND, DEAD = 869_525_000, 869_475_000, 869_575_000
 
 
@@ -135,7 +127,7 @@ assert runs(publish(SECOND))
 time.sleep(150 / SPEED)  # They answer each other there, which ends its trial.
 assert runs(publish(DEAD))
 if not CONTROL:
-    hill.kill(), hill.wait(), start("hill")
+    kill(hill), start("hill")
 mending = publish(SECOND)
 began = time.monotonic()
 has_it = until(

@@ -8,12 +8,13 @@ a theft in which the thief added one. Nodes take such a plan by design, and thos
 In the control, `replace-key` is run on the newest folder."""
 
 import json
-import os
 import shutil
 
-from rig import BASE, app, finish, gateway, harbor, node, node_status, resident, spawn, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway
+from rig import BASE, CONTROL, finish, harbor, spawn, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 NAMES = ["town", "hill", "farm"]
 
 

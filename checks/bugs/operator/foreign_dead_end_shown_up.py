@@ -2,15 +2,16 @@
 near one's status and metrics must stop saying that the link is up. In the control the link is an ordinary
 one."""
 
-import os
 import time
 import urllib.request
 
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, finish, gateway, harbor, link, node, node_status, region, until
+from rig import BASE, CONTROL, finish, harbor, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     Relay(BASE + 13).stand_in("quay", "isle")
 node("quay")
 isle = node("isle")

@@ -1,19 +1,17 @@
 """Two gateways are joined through another make of bundle node. One is stolen, revoked, and later reinstated with a new key and its new files, as plans.md says.
 The link must come up again. In the control its key is only renewed."""
 
-import os
 import shutil
-import time
 
+from apps import app, resident
+from nodes import node, node_status, start_node
+from regions import gateway, link, region, sign
 from relay import Relay
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from rig import BASE, CONTROL, finish, harbor, kill, until
 
 
 def publish():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
+    sign()
     app("operator", "--region", "cove/region.plan", "publish")
     newest = open("cove/region.plan", "rb").read()
     assert until(lambda: open("sites/nodes/quay/data/spare/region.plan", "rb").read() == newest, 90)
@@ -30,7 +28,7 @@ shutil.copytree("cove/nodes", "sites/nodes")
 resident("operator", "quay"), node("quay", "sites")
 isle = node("isle", "sites")
 assert until(lambda: node_status(0) and node_status(1) and is_up(), 60)
-isle.kill(), isle.wait()
+kill(isle)
 if CONTROL:
     harbor("region", "keys", "cove.toml", "cove", "--renew", "isle")
 else:
@@ -40,8 +38,7 @@ else:
 publish()
 relay.stand_in("quay", "isle")
 shutil.copytree("cove/nodes/isle", "new/nodes/isle")
-node("isle", "new")
-assert until(lambda: node_status(1), 30)
+start_node("isle", 1, within_s=30, of="new")
 finish(
     until(is_up, 45),
     "the link is up",

@@ -1,15 +1,15 @@
 """Two gateways are joined through another make of bundle node. The operator tidies the list of links, so that this one has a new name and a new place, signs with
 --renumber and publishes. The link must come up again. In the control it keeps its name."""
 
-import os
 import shutil
 import time
 
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from rig import BASE, CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def is_up():

@@ -7,9 +7,11 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, node, node_status, region, resident, send, until
+from apps import app, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("quay", 0))
 os.mkdir(data := TMP + "/cove/nodes/quay/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4400k", "card", data], check=True)

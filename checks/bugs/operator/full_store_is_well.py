@@ -3,12 +3,13 @@
 import os
 import time
 
-from rig import app, finish, gateway, harbor, node, node_status, region, resident, send, until
+from apps import app, resident, send
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0, storage_mib=64 if CONTROL else 0.5))
-node("town")
-assert until(lambda: node_status(0), 10)
+start_node("town", 0, within_s=10)
 
 
 def text():

@@ -1,11 +1,8 @@
 """A mapping program writes a line's `rate_bps` as 64000.0, and gives a site the property `carrier` = radio. `import` must use both, or warn that it does not."""
 
 import json
-import os
 
-from rig import finish, harbor
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from rig import CONTROL, finish, harbor
 
 
 def feature(kind, where, **properties):

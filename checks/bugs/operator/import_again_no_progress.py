@@ -4,21 +4,22 @@ He must get all the photos in the end, though each import begins with those that
 import os
 import time
 
-from rig import BASE, app, finish, gateway, harbor, lines, node, node_status, resident, spawn, until
+from apps import app, lines, resident
+from nodes import node, node_status, start_node
+from regions import gateway
+from rig import BASE, CONTROL, finish, harbor, kill, spawn, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 open("cove.toml", "w").write('name = "cove"\n' + gateway("town", 0) + gateway("isle", 1, storage_mib=16))
 harbor("region", "keys", "cove.toml", "cove")
 harbor("region", "sign", "cove.toml", "cove", "--allow-unreachable")
 ana, ben = resident("ana", "town"), resident("ben", "isle")
-town = node("town")
-assert until(lambda: node_status(0), 10)
+town = start_node("town", 0, within_s=10)
 for _ in range(4):
     open("photo", "wb").write(os.urandom(3_000_000))
     app("ana", "send", "--to", ben, "--file", "photo")
 os.mkdir("stick")
 harbor("export", "cove/nodes/town/node.toml", "stick", "--to", "isle")
-town.kill(), town.wait(), node("isle")
+kill(town), node("isle")
 assert until(lambda: node_status(1), 10)
 counts = []
 while len(counts) < 6 and 4 not in counts:
@@ -32,7 +33,7 @@ while len(counts) < 6 and 4 not in counts:
     phone = spawn("ben", "app", "--folder", "ben", "--port", BASE + 15)
     time.sleep(8)
     counts.append(sum(it["state"] == "received" for it in lines("ben", "list", ana)))
-    phone.kill(), phone.wait()
+    kill(phone)
     time.sleep(5)
 finish(
     4 in counts,

@@ -5,19 +5,20 @@ import os
 import resource
 import signal
 
-from rig import finish, gateway, harbor, node, node_status, resident, send, spawn, until
+from apps import resident, send
+from nodes import node_status, start_node
+from regions import gateway
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 open("cove.toml", "w").write('name = "cove"\n' + gateway("town", 0) + gateway("isle", 1))
 harbor("region", "keys", "cove.toml", "cove")
 harbor("region", "sign", "cove.toml", "cove", "--allow-unreachable")
 ana, ben = resident("ana", "isle"), resident("ben", "town")
-isle = node("isle")
-assert until(lambda: node_status(1), 10)
+isle = start_node("isle", 1, within_s=10)
 assert send("ana", ben, "Trapped upstairs", "saved", 10, "--emergency")
 os.mkdir("stick"), os.mkdir("back")
 harbor("export", "cove/nodes/isle/node.toml", "stick", "--to", "town", "--all")
-isle.kill(), isle.wait()
+kill(isle)
 signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
 town = spawn("town", "node", "cove/nodes/town/node.toml", restore_signals=False)
 assert until(lambda: node_status(0), 10)

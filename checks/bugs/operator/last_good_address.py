@@ -1,11 +1,12 @@
 """A node has moved once, by a published plan. A later plan has a typing mistake in its address. The address that worked must still be dialled."""
 
-import os
 import shutil
 
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, harbor, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 resident("ana", "town")
 shutil.copytree(
@@ -31,7 +32,7 @@ def publish(old, new):
 
 def restart_town():
     global town
-    town.terminate(), town.wait()
+    stop(town)
     assert until(lambda: not is_up(), 15)
     town = node("town", "sites")
     return until(is_up, 60)

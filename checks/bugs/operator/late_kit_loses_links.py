@@ -7,12 +7,13 @@ its installing. The node then forgets each link and address that it knows from a
 4. The link, which is `farm`'s only way to the others, must come up again. Plan 4 is published in case that helps.
 In the control, `isle` is restarted with the files that it had."""
 
-import os
 import shutil
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 FILES = "node.toml", "node.key", "region.plan"
 
 
@@ -43,11 +44,10 @@ shutil.copytree("cove/nodes/farm", "sites/nodes/farm")
 node("farm", "sites")
 assert until(is_up, 40)
 
-isle.terminate(), isle.wait()
+stop(isle)
 for name in () if CONTROL else FILES:
     shutil.copy(f"kit/{name}", "sites/nodes/isle")
-node("isle", "sites")
-assert until(lambda: node_status(1), 20)
+start_node("isle", 1, within_s=20, of="sites")
 at_once = until(is_up, 30)
 publish()
 later = until(is_up, 30)

@@ -1,15 +1,14 @@
 """new_link_misses_node_that_was_off, in a region that was upgraded: its nodes still have the node.toml that 0.3.0 wrote, which lacks `for_plan`. While a farm is
 off, its hub is revoked, and it gets a new link, which it dials, to the town. Once back, it must get the plan. In the control the files are this release's."""
 
-import os
 import re
 import shutil
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
+from apps import publish, resident
+from nodes import node_status, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0), gateway("hub", 1), gateway("farm", 2), link("hub", "town"), link("hub", "farm"))
 shutil.copytree("cove/nodes", "sites/nodes")
@@ -17,13 +16,11 @@ for name in [] if CONTROL else ["town", "farm"]:
     text = open(f"sites/nodes/{name}/node.toml").read()
     open(f"sites/nodes/{name}/node.toml", "w").write(re.sub(r"for_plan = .*\n", "", text))
 resident("operator", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 harbor("region", "revoke", "cove.toml", "hub")
 open("cove.toml", "a").write(link("farm", "town")), sign()
 assert publish("operator").returncode == 0 and until(lambda: runs_newest("town"), 60)
-node("farm", "sites")
-assert until(lambda: node_status(2), 30)
+start_node("farm", 2, within_s=30, of="sites")
 finish(
     until(lambda: runs_newest("farm"), 75),
     "the farm gets the plan",

@@ -1,25 +1,22 @@
 """A farm's only link is dialled by a hub. While the farm is off, the hub is stolen and revoked, and the farm gets a new link, which it dials, to the town.
 Once back, it must get the plan, as the town has its address. In the control the town is the end that dials."""
 
-import os
 import shutil
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
+from apps import publish, resident
+from nodes import node_status, start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0), gateway("hub", 1), gateway("farm", 2), link("hub", "town"), link("hub", "farm"))
 shutil.copytree("cove/nodes", "sites/nodes")
 resident("operator", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 harbor("region", "revoke", "cove.toml", "hub")
 open("cove.toml", "a").write(link("town", "farm") if CONTROL else link("farm", "town")), sign()
 assert publish("operator").returncode == 0 and until(lambda: runs_newest("town"), 60)
-node("farm", "sites")
-assert until(lambda: node_status(2), 30)
+start_node("farm", 2, within_s=30, of="sites")
 finish(
     until(lambda: runs_newest("farm"), 75),
     "the farm gets the plan",

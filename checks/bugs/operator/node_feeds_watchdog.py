@@ -6,9 +6,9 @@ import select
 import signal
 import socket
 
-from rig import TMP, finish, gateway, region, spawn
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn
 
-CONTROL = bool(os.environ.get("CONTROL"))
 manager = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
 manager.bind(TMP + "/notify")
 

@@ -6,7 +6,9 @@ import re
 import subprocess
 
 import isolated  # noqa: F401
-from rig import HARBOR, finish, gateway, link, resident
+from apps import resident
+from regions import gateway, link
+from rig import HARBOR, finish
 
 
 def unsynced(*args, **options):

@@ -1,11 +1,12 @@
 """A thief has listed a desk. The operator copies the network's plan in, and runs `replace-key`, which warns of that desk. So they run it again with
 `--overrule`, as the manual says for a thief's plan. Right: the thief's desk is left out, or the command names it. (Control: only the second command is run.)"""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, region, resident
+from apps import lines, resident, take_plan
+from regions import gateway, region
+from rig import CONTROL, finish, harbor
 
 
 def list_desk(name, folder):
@@ -20,10 +21,10 @@ harbor("region", "spare-key", "cove", "spare.key")
 shutil.copytree("cove", "thief"), shutil.copy("cove.toml", "thief.toml")
 list_desk("mallory", "thief")
 shutil.copy("thief/region.plan", "cove/region.plan")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert "mallory" in harbor("region", "replace-key", "cove", "--spare", "spare.key").stderr
 done = harbor("region", "replace-key", "cove", "--spare", "spare.key", "--overrule", must=False)
-app("mallory", "--region", "cove/region.plan", "card")
+take_plan("mallory")
 is_desk = lines("mallory", "status")[0]["me"]["is_desk"]
 said = done.stdout + done.stderr
 finish(

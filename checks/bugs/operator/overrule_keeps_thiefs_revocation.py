@@ -6,9 +6,11 @@ import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import start_node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 KEPT = "sites/nodes/town/data/spare/region.plan"
 
 
@@ -28,8 +30,7 @@ harbor("region", "spare-key", "cove", "spare.key")
 shutil.copytree("cove/nodes", "sites/nodes")
 shutil.copytree("cove", "backup"), shutil.copy("cove.toml", "backup.toml")
 resident("operator", "town"), resident("ana", "town"), resident("thief", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 harbor("region", "revoke", "cove.toml", "Maria", "--desk"), sign(), publish("thief")
 
 shutil.rmtree("cove"), os.rename("backup", "cove"), os.rename("backup.toml", "cove.toml")

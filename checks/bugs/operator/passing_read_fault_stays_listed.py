@@ -5,24 +5,26 @@ import os
 import subprocess
 import time
 
-from rig import CHILDREN, app, finish, gateway, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node_status, start_node
+from regions import gateway, region
+from rig import CHILDREN, CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-quay = node("quay")
-assert until(lambda: node_status(0), 30)
+quay = start_node("quay", 0, within_s=30)
 open("roof.jpg", "wb").write(os.urandom(500_000))
 app("ana", "send", "--to", ben, "--file", "roof.jpg")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     fault = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO"]
     CHILDREN.insert(
         0, glitch := subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *fault, "-p", str(quay.pid)])
     )
     time.sleep(2)
 page("ben", 1)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert until(lambda: node_status(0)["problems"], 30)
-    glitch.terminate(), glitch.wait()
+    stop(glitch)
 assert until(lambda: any(m["state"] == "received" for m in lines("ben", "list", ana)), 60)
 page("ana", 0)
 assert until(lambda: node_status(0)["node"]["store"]["disk_bytes"] < 100_000, 60)

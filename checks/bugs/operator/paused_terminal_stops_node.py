@@ -4,27 +4,15 @@ Right: the node goes on, so a call from a resident at the hall still reaches the
 import os
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident
+from desks import appoint_desks
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, stop, until
 from watching import in_terminal
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
-sign()
-app("maria", "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall"})
 resident("ana", "hall")
 keyboard = in_terminal("node", "cove/nodes/hall/node.toml")
 quay = node("quay")
@@ -32,9 +20,9 @@ assert until(lambda: (status := node_status(0)) and all(it["up"] for it in statu
 page("maria", 0), page("ana", 1)
 assert until(lambda: all(lines(who, "status")[0]["gateway"] == "hall" for who in ("maria", "ana")), 30)
 time.sleep(2)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     os.write(keyboard, b"\x13")
-quay.terminate(), quay.wait()
+stop(quay)
 time.sleep(5)
 called = app("ana", "call", "--timeout-s", 60, "The water is at the door", must=False)
 answers = node_status(0) is not None

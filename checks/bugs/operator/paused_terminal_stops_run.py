@@ -3,13 +3,14 @@ Right: the timeline goes on, so the live map shows that text. (Control: the term
 
 import os
 
-from rig import finish, link, until
+from regions import link
+from rig import CONTROL, finish, until
 from watching import in_terminal, open_page, text_to_ben, tile, write_storm
 
 write_storm(["hall", "quay"], link("hall", "quay"), [text_to_ben(10, 1), {"t": 600, "do": "end"}])
 keyboard = in_terminal("run", "storm", "--out", "out", "--map")
 live_map = open_page("terminal")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     os.write(keyboard, b"\x13")
 assert until(lambda: "Messages shown" in live_map.words(), 30)
 finish(until(lambda: tile(live_map, "Messages shown"), 90), "the text is shown", live_map.words()[:120])

@@ -2,9 +2,9 @@
 
 import os
 
-from rig import HARBOR, finish, gateway, harbor, region
+from regions import gateway, region
+from rig import CONTROL, HARBOR, finish, harbor
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("school", 0))
 
 

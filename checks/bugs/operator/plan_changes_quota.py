@@ -6,12 +6,14 @@ import os
 import signal
 import time
 
-from rig import app, finish, gateway, harbor, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, kill, until
 
 region(gateway("quay", 0, storage_mib=4))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-quay = node("quay")
-assert until(lambda: node_status(0), 10)
+quay = start_node("quay", 0, within_s=10)
 open("photo.bin", "wb").write(os.urandom(3_000_000))
 
 
@@ -26,8 +28,8 @@ text = open("cove.toml").read().replace("storage_mib = 4", "storage_mib = 400")
 open("cove.toml", "w").write(text)
 told = harbor("region", "sign", "cove.toml", "cove")
 quay.send_signal(signal.SIGHUP)
-if os.environ.get("CONTROL"):
-    quay.kill(), quay.wait(), node("quay")
+if CONTROL:
+    kill(quay), node("quay")
 assert until(lambda: (node_status(0) or {"plan_serial": 0})["plan_serial"] > serial, 30)
 time.sleep(20)
 code, status = photo(), node_status(0)

@@ -1,17 +1,16 @@
 """A built region has a Waveshare HAT at d, and e is cut off with the fiber. The planner gives d a second modem. Right: d's first modem stays as it is, or the
 page doesn't say that everything is kept. (Control: Wi-Fi reaches e, so that d needs no second modem.)"""
 
-import os
 import tomllib
 
-from rig import finish, gateway, harbor, link
+from regions import gateway, link
+from rig import CONTROL, finish, harbor
 
 HAT = '[[node.modem]]\nchannel = "bay"\nhat = "waveshare"\n'
 CHANNEL = (
     '[[channel]]\nname = "bay"\nmodem = "sx1262"\nband = "eu868"\nfrequency_hz = 869525000\nbandwidth_hz = 125000\n'
     'spreading_factor = 8\ncoding_rate = 5\npower_dbm = 22\nduty = 0.1\nrange_km = 6\nmembers = ["a", "b", "d"]\n'
 )
-CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def site(name, i):

@@ -1,12 +1,10 @@
 """`harbor plan --write` on a built region that passes the test must keep what it has. Here `school` only dials out, as from behind NAT, and
 serves apps only on its own Wi-Fi. `shed` states no `apps`, so it serves them only on loopback. In the control, both have addresses and `apps` already."""
 
-import os
 import tomllib
 
-from rig import finish, gateway, harbor, link
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from regions import gateway, link
+from rig import CONTROL, finish, harbor
 
 
 def site(i, apps):

@@ -1,12 +1,13 @@
 """The operator's laptop is restored from a backup that was made just before `spare-key`, and a stolen node is then revoked.
 `publish` must either put the revocation in force, or fail."""
 
-import os
 import shutil
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 resident("operator", "town")
 

@@ -2,19 +2,21 @@
 has said that the gateway has it, the gateway loses power. In the control, the plan only revokes.
 Needs unshare and ip."""
 
-import os
 import shutil
 import time
 
 import isolated  # noqa: F401
-from rig import app, finish, gateway, harbor, link, node_status, page, region, resident, spawn, until
+from apps import app, page, resident
+from nodes import node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, spawn, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 shutil.copytree("cove/nodes/quay", "installed")
 resident("operator", "quay")
 quay = spawn("quay", "node", "installed/node.toml")
 assert until(lambda: node_status(0), 10)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     with open("cove.toml", "a") as file:
         file.writelines(
             gateway(f"mast{n}", 2 + n / 10, address=None, apps=None, status=None) for n in range(400)
@@ -26,7 +28,7 @@ serial = int(
 )
 said = app("operator", "--region", "cove/region.plan", "publish").stdout
 time.sleep(5)
-quay.kill(), quay.wait()
+kill(quay)
 spawn("quay", "node", "installed/node.toml"), page("operator", 0)
 assert until(lambda: node_status(0), 10)
 is_taken = until(lambda: node_status(0)["plan_serial"] == serial, 45)

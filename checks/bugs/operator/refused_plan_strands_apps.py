@@ -6,13 +6,13 @@
 4. Ana's app must get plan 4, and so be able to call.
 In the control, plan 3 is not published."""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from apps import app, lines, page, resident
+from nodes import node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, stop, until
 
 
 def sign(name):
@@ -32,8 +32,7 @@ shutil.copytree(
 shutil.copytree("cove", "backup"), shutil.copy("cove.toml", "backup.toml")
 resident("operator", "town"), resident("new-laptop", "town", "backup"), resident("ana", "town")
 desk = resident("desk", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 20)
+start_node("town", 0, within_s=20, of="sites")
 phone = page("ana", 0)
 open("cove.toml", "a").write(gateway("farm", 1) + link("farm", "town"))
 serial = sign("cove")
@@ -51,7 +50,7 @@ app("desk", "--region", "cove/region.plan", "publish")
 page("desk", 1)
 assert until(lambda: node_status(0)["plan_serial"] == serial, 60)
 until(lambda: plan_of("ana") == serial, 30)
-phone.terminate(), phone.wait(), page("ana", 2)
+stop(phone), page("ana", 2)
 has_plan = until(lambda: plan_of("ana") == serial, 30)
 call = app("ana", "call", "Trapped upstairs", must=False)
 finish(

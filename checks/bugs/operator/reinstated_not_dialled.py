@@ -1,11 +1,12 @@
 """A gateway is installed while its neighbour is revoked. The neighbour is then reinstated as plans.md says. Their link must come up."""
 
-import os
 import shutil
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("town", "isle"))
 ana = resident("ana", "town")
 
@@ -25,8 +26,7 @@ harbor("region", "revoke", "cove.toml", "isle")
 sign()
 if not CONTROL:
     install("town")  # As a new kit, or an upgrade, does.
-node("town", "sites")
-assert until(lambda: node_status(0), 10)
+start_node("town", 0, within_s=10, of="sites")
 app("ana", "--region", "cove/region.plan", "publish")
 
 text = open("cove.toml").read().replace("revoked = true\n", "")

@@ -1,20 +1,20 @@
 """A node was added by a published plan. Later the operator copies a newer plan to its neighbour and reloads, as plans.md offers.
 The link to the added node must still be dialled."""
 
-import os
 import shutil
 import signal
 
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0))
 ana = resident("ana", "town")
 shutil.copytree(
     "cove/nodes", "sites/nodes"
 )  # Each node has its own machine, and so its own copy of its files.
-town = node("town", "sites")
-assert until(lambda: node_status(0), 10)
+town = start_node("town", 0, within_s=10, of="sites")
 
 
 def newest(*nodes):
@@ -41,9 +41,9 @@ else:
     shutil.copy("cove/region.plan", "sites/nodes/town/region.plan")
     town.send_signal(signal.SIGHUP)
 assert until(is_taken, 40)
-isle.kill(), isle.wait()  # The link drops for a moment.
-node("isle", "sites")
-assert until(lambda: node_status(1), 10)
+# The link drops for a moment.
+kill(isle)
+start_node("isle", 1, within_s=10, of="sites")
 ok = until(lambda: all(it["up"] for it in node_status(0)["node"]["links"]), 60) and send(
     "ana", ben, "after", "delivered", 60
 )

@@ -7,24 +7,12 @@ import signal
 import subprocess
 import time
 
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 names, air, radio = ["town", "isle"], Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(gateway("town", 0), radio, gateway("isle", 1), radio, channel(*names))
 shutil.copytree("cove/nodes", "sites/nodes")

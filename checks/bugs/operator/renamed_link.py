@@ -1,12 +1,13 @@
 """The operator corrects a link's name in the region file, signs, and publishes. The link must go on carrying mail, or `sign` must refuse."""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, send, until
+from apps import app, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 ana, ben = resident("ana", "isle"), resident("ben", "town")
 shutil.copytree(

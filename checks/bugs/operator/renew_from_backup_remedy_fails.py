@@ -4,18 +4,17 @@ file that sign can't account for. That must give a plan. In the control no key i
 import os
 import shutil
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
+from apps import publish, resident
+from nodes import start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor
 
 region(gateway("town", 0), gateway("isle", 1), gateway("farm", 2), link("isle", "town"), link("farm", "town"))
 shutil.copytree("cove", "backup"), shutil.copy("cove.toml", "old.toml")
 resident("operator", "town")
 harbor("region", "revoke", "cove.toml", "isle"), sign()
 shutil.copytree("cove/nodes", "sites/nodes")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 
 shutil.rmtree("cove"), os.rename("backup", "cove"), os.rename("old.toml", "cove.toml")
 harbor("region", "keys", "cove.toml", "cove", *([] if CONTROL else ["--renew", "farm"])), sign()

@@ -1,29 +1,15 @@
 """Three nodes share a channel. While one is off, the operator takes the first off the channel, as it now has a link, signs with --renumber and publishes. The one
 that was off comes back. No node may then say that its key is in other hands. In the control the last member is the one that goes."""
 
-import os
 import shutil
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    link,
-    modem,
-    node,
-    node_status,
-    region,
-    resident,
-    until,
-)
+from apps import app, resident
+from nodes import node, node_status, start_node
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
 
 
 class NoEcho(Air):
@@ -56,8 +42,7 @@ open("cove.toml", "w").write('name = "cove"\n' + "".join(parts("isle", "town")))
 harbor("region", "sign", "cove.toml", "cove", "--renumber")
 app("operator", "--region", "cove/region.plan", "publish")
 assert until(lambda: runs_newest("town"), 60)
-node("isle", "sites")
-assert until(lambda: node_status(1), 30)
+start_node("isle", 1, within_s=30, of="sites")
 time.sleep(30)
 alarms = {
     name: it["cause"]

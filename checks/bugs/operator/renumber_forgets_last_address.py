@@ -1,13 +1,13 @@
 """A hub has moved once, by a published plan. One plan then removes an unrelated link (--renumber) and mistypes the hub's address. The neighbour must still dial
 the address at which the link last came up. The control removes no link."""
 
-import os
 import shutil
 
-from rig import BASE, finish, gateway, harbor, link, node, node_status, publish, resident, sign, until
+from apps import publish, resident
+from nodes import node, node_status
+from regions import gateway, link, sign
+from rig import BASE, CONTROL, finish, harbor, stop, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def write(port, with_farm, *more):
@@ -28,14 +28,14 @@ hub, _ = node("hub", "sites"), node("east", "sites")
 assert until(is_up, 30)
 write(12, True)
 assert publish("operator").returncode == 0 and until(lambda: runs_newest("hub") and runs_newest("east"), 60)
-hub.terminate(), hub.wait()
+stop(hub)
 shutil.copytree("cove/nodes/hub", "sites/nodes/hub", dirs_exist_ok=True)
 assert until(lambda: not is_up(), 30)
 hub = node("hub", "sites")
 assert until(is_up, 60)
 write(13, CONTROL, "--renumber")
 assert publish("operator").returncode == 0 and until(lambda: runs_newest("hub") and runs_newest("east"), 60)
-hub.terminate(), hub.wait()
+stop(hub)
 assert until(lambda: not is_up(), 30)
 node("hub", "sites")
 write(12, CONTROL)

@@ -1,30 +1,15 @@
 """A channel loses a member, with `--renumber`, while a radio node is switched off. Every node is restarted, as plans.md says.
 The radio node must get the plan by radio, or `sign` must say that it needs the plan by hand."""
 
-import os
 import shutil
 import time
 
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, harbor, stop, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 Air(BASE + 12)
 radio, NAMES = modem(tcp=f"127.0.0.1:{BASE + 12}"), ("town", "mill", "hill")
 
@@ -52,7 +37,7 @@ serial = int(signed.stdout.split()[2].rstrip("."))
 app("ana", "--region", "cove/region.plan", "publish")
 assert until(lambda: all(node_status(i)["plan_serial"] == serial for i in (0, 1)), 40)
 for each in nodes:
-    each.terminate(), each.wait()
+    stop(each)
 time.sleep(3)
 nodes = [node(name, "sites") for name in NAMES]
 assert until(lambda: all(map(node_status, range(3))), 10)

@@ -5,25 +5,11 @@ import os
 import shutil
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    publish,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, publish, resident
+from nodes import node, node_status
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "town")), sign()

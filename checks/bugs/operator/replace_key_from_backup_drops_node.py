@@ -4,25 +4,11 @@ Either a command must say that the folder is behind, or the network must keep th
 import os
 import shutil
 
-from rig import (
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    publish,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import lines, page, publish, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0))
 harbor("region", "spare-key", "cove", "spare.key")

@@ -6,14 +6,14 @@
 4. `isle` restarts. A plan from the newest folder, which revokes `farm`, is published. `isle` must take it up.
 In the control, the good plan is put back on `isle` before the restart."""
 
-import os
 import shutil
 import signal
 import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
 
 def serial_in(done):
@@ -39,7 +39,7 @@ nodes[1].send_signal(signal.SIGHUP)
 assert until(lambda: "nothing has changed" in open("isle.log").read(), 20)
 if CONTROL:
     shutil.copy("cove/region.plan", "sites/nodes/isle")
-nodes[1].kill(), nodes[1].wait()
+kill(nodes[1])
 nodes[1] = node("isle", "sites")
 assert until(lambda: node_status(1), 20)
 at_start = node_status(1)["plan_serial"]

@@ -8,7 +8,10 @@ import shutil
 import time
 
 import isolated  # noqa: F401
-from rig import app, finish, gateway, harbor, node_status, region, resident, spawn, until
+from apps import app, resident
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, spawn, until
 
 
 def sign(desks):
@@ -30,7 +33,7 @@ spawn("quay", "node", "installed/node.toml")
 assert until(lambda: node_status(0), 10)
 resident("ana", "quay")
 
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     shutil.rmtree("cove"), os.rename("backup", "cove")
 is_old_key = sign(1) == stolen_key
 is_taken = app("ana", "--region", "cove/region.plan", "publish", must=False).returncode == 0

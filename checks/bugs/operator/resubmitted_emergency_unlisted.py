@@ -1,10 +1,12 @@
 """Ana's gateway saves her call and then dies. Her app moves to the next gateway and hands the call in again, but the only desk is down.
 That gateway should list the call as stuck from 30 s on. In the control she first calls after her move."""
 
-import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, kill, until
 
 region(
     gateway("quay", 0),
@@ -14,18 +16,17 @@ region(
     link("school", "hall"),
 )
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
-time.sleep(1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 resident("ana", "quay")
 quay = node("quay")
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 30)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "call", "--until", "saved", "The water is rising")
-quay.kill(), quay.wait()
+kill(quay)
 node("school")
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "school", 60)
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ana", "call", "--until", "saved", "The water is rising")
 time.sleep(90)
 status = node_status(1)

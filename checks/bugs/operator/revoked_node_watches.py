@@ -1,13 +1,14 @@
 """A node is stolen, and the plan that revokes it is published. `watch` with its key file must get no report from a gateway.
 In the control the plan revokes nobody, and it gets them."""
 
-import os
 import shutil
 import time
 
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL")
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 shutil.copytree("cove/nodes", "sites/nodes")
 node("town", "sites"), resident("operator", "town")

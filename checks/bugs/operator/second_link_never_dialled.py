@@ -1,13 +1,13 @@
 """A farm has a fiber. The operator adds a Wi-Fi link between the same two nodes, and renames the fiber to
 tell them apart. Once that plan is published the farm must dial the new link. In the control the first link keeps its name."""
 
-import os
 import shutil
-import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 nodes, first = gateway("town", 0) + gateway("farm", 1), link("farm", "town")
 region(nodes, first.replace("wifi", "fiber"))
 shutil.copytree("cove/nodes", "sites/nodes")
@@ -16,8 +16,7 @@ node("town", "sites"), node("farm", "sites")
 assert until(lambda: node_status(0) and node_status(1), 30)
 old = first.replace("wifi", "fiber").replace("farm-town", "farm-town" if CONTROL else "farm fiber")
 open("cove.toml", "w").write('name = "cove"\n' + nodes + old + first.replace("farm-town", "farm wifi"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
+sign()
 app("operator", "--region", "cove/region.plan", "publish")
 
 

@@ -1,12 +1,11 @@
 """A list of sites has degrees, minutes and seconds in columns of their own, and one site's minutes, which are zero, are left blank.
 Its seconds must not be read as minutes. In the control, the cell says 0."""
 
-import os
 import re
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
-zero = "0" if os.environ.get("CONTROL") else ""
+zero = "0" if CONTROL else ""
 open("sites.csv", "w").write(
     f"Name,Latitude,Min,Sec,Longitude,Min,Sec,Population\nHall,53,{zero},45,1,17,24,200\nSchool,53,1,12,1,18,36,300\n"
 )

@@ -2,12 +2,10 @@
 workbook, the further columns have empty headings. The import must read them, refuse the file, or warn that it passes them over.
 In the control, those columns have headings of their own."""
 
-import os
 import tomllib
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
-CONTROL = os.environ.get("CONTROL") == "1"
 SHEETS = [
     (
         "Name,Latitude,{},Longitude,{},People\nHall,53.9061,N,4.3136,W,300\nSchool,53.92,N,4.35,W,200\n",

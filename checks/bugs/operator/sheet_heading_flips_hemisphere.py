@@ -1,9 +1,8 @@
 """The headings of a list of sites say how its coordinates are written. In the control, they are bare."""
 
-import os
 import re
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
 SHEETS = [
     ("Latitude (D M S)", "Longitude (D M S)", "52 37 48", "1 17 24", "52 38 24", "1 18 36"),
@@ -11,7 +10,7 @@ SHEETS = [
 ]
 wrong = []
 for n, (latitude, longitude, *cells) in enumerate(SHEETS):
-    headings = "Latitude,Longitude" if os.environ.get("CONTROL") else f"{latitude},{longitude}"
+    headings = "Latitude,Longitude" if CONTROL else f"{latitude},{longitude}"
     open("sites.csv", "w").write(
         "Name,{},Population\nHall,{},{},200\nSchool,{},{},300\n".format(headings, *cells)
     )

@@ -1,14 +1,13 @@
 """A list of sites in Wellington gives degrees and minutes, and its headings say "S" and "E". The sites must be south of the equator, or the import must object.
 In the control, the headings have only the point of the compass."""
 
-import os
 import re
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
 wrong = []
 for n, notation in enumerate(["deg min ", "DD MM.mm "]):
-    notation = "" if os.environ.get("CONTROL") else notation
+    notation = "" if CONTROL else notation
     open("sites.csv", "w").write(
         f"Name,Latitude ({notation}S),Longitude ({notation}E),Population\nHall,41 17.4,174 46.8,200\nSchool,41 18.0,174 47.4,300\n"
     )

@@ -1,11 +1,9 @@
 """A county's export has a name, a latitude and a longitude, and beside them its map grid's coordinates or a part of the street address.
 In the control, those columns are called Easting, Northing and Suite."""
 
-import os
+from rig import CONTROL, finish, harbor
 
-from rig import finish, harbor
-
-CONTROL, refused = os.environ.get("CONTROL"), []
+refused = []
 for n, (more, cells) in enumerate(
     [
         ("Easting,Northing" if CONTROL else "X COORDINATE,Y COORDINATE", "1170000.5,1890000.5"),

@@ -1,14 +1,14 @@
 """A sheet gives each site an IPv6 address. Its draft is signed as it is, but that the mill has `0.0.0.0` for apps, as older drafts do.
 The link, both apps, `harbor status` and the poster must all work. In the control the addresses are IPv4."""
 
-import os
 import subprocess
 import urllib.request
 
 import isolated  # noqa: F401
-from rig import app, finish, harbor, node, page, resident, send, until
+from apps import app, page, resident, send
+from nodes import node
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL")
 town, mill = ("10.20.0.1", "10.20.0.2") if CONTROL else ("[fd20::1]", "[fd20::2]")
 bare = [host.strip("[]") for host in (town, mill)]
 for address in bare:

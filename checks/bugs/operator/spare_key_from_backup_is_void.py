@@ -5,18 +5,17 @@ The app that published must also still take plans. In the control the folder is 
 import os
 import shutil
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
+from apps import publish, resident
+from nodes import start_node
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor
 
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 shutil.copytree("cove", "backup")
 resident("operator", "town")
 harbor("region", "revoke", "cove.toml", "isle"), sign()
 shutil.copytree("cove/nodes", "sites/nodes")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 
 if not CONTROL:
     shutil.rmtree("cove"), os.rename("backup", "cove")

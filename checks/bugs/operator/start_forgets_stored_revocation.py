@@ -1,15 +1,14 @@
 """A revocation is published, and the gateway is stopped before it runs that plan (15 s, or 5 minutes with a new tuning). Its files are then installed from a folder
 that lacks the revocation, and was signed later. The stolen node must stay out. The control installs no files."""
 
-import os
 import shutil
 import time
 
-from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
+from apps import publish, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, stop, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 (
@@ -23,7 +22,7 @@ assert until(lambda: node_status(0), 30)
 harbor("region", "revoke", "cove.toml", "isle"), sign()
 time.sleep(1.1), harbor("region", "sign", "old.toml", "backup")
 assert publish("operator").returncode == 0
-town.terminate(), town.wait()
+stop(town)
 if not CONTROL:
     shutil.copytree("backup/nodes/town", "sites/nodes/town", dirs_exist_ok=True)
 node("town", "sites")

@@ -1,14 +1,15 @@
 """Ana has fled from the cut-off isle to town, and a stick has told her home so. Mail that waits for her on the isle must then go on a stick for town."""
 
-import os
 import socket
 import tempfile
 import threading
 import time
 
-from rig import BASE, TMP, finish, gateway, harbor, lines, node, node_status, resident, send, until
+from apps import lines, resident, send
+from nodes import node, node_status
+from regions import gateway
+from rig import BASE, CONTROL, TMP, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 NAMES = ["town", "isle"]
 open("cove.toml", "w").write('name = "cove"\n' + gateway("town", 0) + gateway("isle", 1))
 harbor("region", "keys", "cove.toml", "cove")

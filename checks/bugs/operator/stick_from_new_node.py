@@ -3,9 +3,11 @@
 import os
 import shutil
 
-from rig import finish, gateway, harbor, lines, node, node_status, region, resident, send, until
+from apps import lines, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0))
 ben = resident("ben", "town")
 shutil.copytree("cove/nodes", "sites/nodes")
@@ -13,8 +15,7 @@ open("cove.toml", "a").write(gateway("isle", 1))
 harbor("region", "keys", "cove.toml", "cove")
 harbor("region", "sign", "cove.toml", "cove", "--allow-unreachable")
 resident("ana", "isle")
-isle = node("isle")
-assert until(lambda: node_status(1), 10)
+isle = start_node("isle", 1, within_s=10)
 assert send("ana", ben, "Trapped upstairs", "saved", 10, "--emergency")
 os.mkdir("stick")
 harbor("export", "cove/nodes/isle/node.toml", "stick", "--to", "town", "--all")

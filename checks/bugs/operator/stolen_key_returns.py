@@ -1,13 +1,14 @@
 """A stolen node was revoked and reinstated with a new key. Then the operator's folder is restored from an older backup, and given the newest plan
 from a node. The next signing must not trust the stolen key again."""
 
-import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, kill, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 resident("operator", "town")
 shutil.copytree("cove", "backup"), shutil.copytree("cove/nodes", "stolen/nodes")
@@ -36,7 +37,7 @@ app("operator", "--region", folder + "/region.plan", "publish")
 assert until(lambda: node_status(0)["plan_serial"] == serial, 40)
 time.sleep(10)
 is_real_up = is_up()
-isle.kill(), isle.wait()
+kill(isle)
 assert until(lambda: not is_up(), 15)
 node("isle", "stolen")
 is_stolen_up = until(is_up, 20)

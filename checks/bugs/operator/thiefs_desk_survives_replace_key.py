@@ -6,25 +6,11 @@ import os
 import shutil
 import time
 
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    publish,
-    region,
-    resident,
-    sign,
-    until,
-)
+from apps import app, lines, page, publish, resident
+from nodes import start_node
+from regions import gateway, region, sign
+from rig import CONTROL, finish, harbor, until
 from sites import runs_newest
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
 
 region(gateway("town", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "town")), sign()
@@ -32,8 +18,7 @@ harbor("region", "spare-key", "cove", "spare.key")
 shutil.copytree("cove/nodes", "sites/nodes")
 resident("operator", "town"), resident("ana", "town")
 card = resident("thief", "town")
-node("town", "sites")
-assert until(lambda: node_status(0), 30)
+start_node("town", 0, within_s=30, of="sites")
 if not CONTROL:
     harbor("region", "desk", "cove.toml", "Thief", card), sign()
     assert publish("thief").returncode == 0 and until(lambda: runs_newest("town"), 60)

@@ -1,17 +1,17 @@
 """A published plan gives a neighbour a new address, and that neighbour is then down for a minute. The fault must be logged once for each cause, not at every dial."""
 
-import os
 import shutil
 import time
 
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node_status, start_node
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 resident("ana", "isle")
 shutil.copytree("cove/nodes", "sites/nodes")
-node("isle", "sites")
-assert until(lambda: node_status(1), 10)
+start_node("isle", 1, within_s=10, of="sites")
 text = (
     open("cove.toml")
     .read()

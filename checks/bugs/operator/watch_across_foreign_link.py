@@ -1,13 +1,11 @@
 """Two gateways are joined through another make of bundle node, and nothing is wrong. `watch --once` must exit with 0. In the control the link is an ordinary one."""
 
-import os
 import time
 
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, finish, gateway, harbor, link, node, node_status, region, until
-
-CONTROL = os.environ.get("CONTROL") == "1"
-
+from rig import BASE, CONTROL, finish, harbor, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
 if not CONTROL:

@@ -4,30 +4,15 @@ Right: the watch, the status and the metrics count just what the quay's store ho
 (Control: both halls live and the call is taken, so that no emergency waits, and no text.) Needs chromium."""
 
 import http.client
-import os
 import re
 import time
 
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    sign,
-    until,
-)
+from apps import app, lines, page, resident, send, take_plan
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import BASE, CONTROL, finish, harbor, kill, until
 from watching import open_page, open_watch, start_run, text_to_ben, tile
 
-CONTROL = os.environ.get("CONTROL")
 TEXTS = 30
 timeline: list[dict[str, object]] = [] if CONTROL else [{"t": 2, "do": "kill", "nodes": ["hall"]}]
 timeline += [text_to_ben(10 + n, n) for n in range(5)]
@@ -38,7 +23,7 @@ region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
 card = resident("maria", "hall")
 harbor("region", "desk", "cove.toml", "maria", card)
 sign()
-app("maria", "--region", "cove/region.plan", "card")
+take_plan("maria")
 resident("ana", "quay")
 _, hall = node("quay"), node("hall")
 assert until(lambda: node_status(0) and node_status(1), 10)
@@ -48,7 +33,7 @@ assert send("ana", card, "Hello")
 
 if not CONTROL:
     for child in (hall, maria):
-        child.kill(), child.wait()
+        kill(child)
     time.sleep(10)
 app("ana", "call", "--until", "shown" if CONTROL else "saved", "The water is in the house")
 assert all(send("ana", card, f"Text {n}", "saved") for n in range(TEXTS))

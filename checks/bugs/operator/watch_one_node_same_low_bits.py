@@ -1,12 +1,14 @@
 """A plan is signed 65,536 s after the last. Town runs it, and isle, which the watch can't ask, does not. `watch --once` must say that isle lacks it.
 In the control it is signed a second later. Needs libfaketime."""
 
-import os
 import shutil
 import signal
 import time
 
-from rig import BASE, finish, gateway, harbor, link, node, node_status, region, until, wrong_clock
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, harbor, until
 
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 shutil.copytree("cove/nodes", "sites/nodes")
@@ -18,7 +20,7 @@ def watch():
 
 
 assert until(lambda: watch().returncode == 0, 90)
-serial = node_status(0)["plan_serial"] + 65536 + bool(os.environ.get("CONTROL"))
+serial = node_status(0)["plan_serial"] + 65536 + CONTROL
 later = {**wrong_clock(time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(serial))), "TZ": "UTC"}
 harbor("region", "sign", "cove.toml", "cove", env=later)
 isle.send_signal(signal.SIGSTOP)  # So that the plan can't spread to it.

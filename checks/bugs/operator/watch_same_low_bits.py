@@ -1,13 +1,14 @@
 """A plan that revokes a node is signed 65,536 s (18 h 12 min 16 s) after the last, or a multiple of that, and has reached no node.
 `watch --once` must say that they lack it. In the control it is signed a second later. Needs libfaketime."""
 
-import os
 import shutil
 import time
 
-from rig import finish, gateway, harbor, link, node, node_status, region, until, wrong_clock
+from clocks import wrong_clock
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 shutil.copytree("cove/nodes", "sites/nodes")
 node("town", "sites"), node("isle", "sites")

@@ -2,11 +2,13 @@
 Right: the watch says that the plan is not yet published, or that the node is still trusted, and names the neighbour.
 (Control: the plan is published, and then the watch need say neither.) Needs chromium."""
 
-import os
 import re
 import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, harbor, until
 from watching import open_watch
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
@@ -24,7 +26,7 @@ assert until(lambda: "isle" in watch.words(), 30)
 
 time.sleep(1.1)
 harbor("region", "revoke", "cove.toml", "isle"), harbor("region", "sign", "cove.toml", "cove")
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ana", "--region", "cove/region.plan", "publish")
     assert "not yet published" not in harbor("watch", "cove", "--once", must=False).stdout
 time.sleep(5)

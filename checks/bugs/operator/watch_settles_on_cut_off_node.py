@@ -2,12 +2,14 @@
 The tower happens to answer the watch first. Ana then calls at one of the three, and her call is stuck there.
 Right: the watch shows the stuck call within 75 s. (Control: one of the three answers first.) Needs chromium."""
 
-import os
 import re
 import signal
 import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, sign, until
+from apps import app, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region, sign
+from rig import CONTROL, finish, harbor, until
 from watching import open_watch
 
 NAMES = ["hall", "tower", "quay", "school", "clinic"]
@@ -27,7 +29,7 @@ page("ana", 0)
 watch = open_watch()
 assert until(lambda: "clinic" in watch.words(), 30)
 
-slow = [nodes[name] for name in (NAMES[1:2] if os.environ.get("CONTROL") else NAMES[2:])]
+slow = [nodes[name] for name in (NAMES[1:2] if CONTROL else NAMES[2:])]
 for child in slow:
     child.send_signal(signal.SIGSTOP)
 nodes["hall"].kill()

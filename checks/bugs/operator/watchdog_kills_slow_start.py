@@ -5,13 +5,14 @@ import os
 import select
 import socket
 
-from rig import TMP, finish, gateway, region, spawn
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn
 
 CONFIG = "cove/nodes/hall/node.toml"
 manager = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
 manager.bind(TMP + "/notify")
 region(gateway("hall", 0))
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     os.remove(CONFIG)
     os.mkfifo(CONFIG)
 spawn(

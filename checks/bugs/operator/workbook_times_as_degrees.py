@@ -1,13 +1,11 @@
 """Excel and LibreOffice store a typed 53:54:22 as a span of time, and show it as typed. The same text in a CSV file is read as 53.906 degrees.
 From a workbook it must give the same place, or be refused. In the control, the cells hold that as text."""
 
-import os
 import tomllib
 import zipfile
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
-CONTROL = os.environ.get("CONTROL") == "1"
 MAIN, OFFICE = (
     "http://schemas.openxmlformats.org/spreadsheetml/2006/main",
     "http://schemas.openxmlformats.org/officeDocument/2006/relationships",

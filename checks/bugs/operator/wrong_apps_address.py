@@ -1,13 +1,14 @@
 """A plan has a typing mistake in a gateway's `apps` address, and the next plan mends it. An app that took the bad plan must still dial the old address,
 and get the mending plan and its mail there."""
 
-import os
 import shutil
 import signal
 
-from rig import BASE, finish, gateway, harbor, lines, node, node_status, page, region, resident, send, until
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, harbor, until
 
-CONTROL = os.environ.get("CONTROL") == "1"
 region(gateway("town", 0))
 ana, ben = resident("ana", "town"), resident("ben", "town")
 shutil.copytree(

@@ -2,11 +2,10 @@
 keep each height, and put all three on the channel. In the control the same table starts in column A. xlwt wrote both files."""
 
 import base64
-import os
 import re
 import zlib
 
-from rig import finish, harbor
+from rig import CONTROL, finish, harbor
 
 FROM_A = """
 eNrtWE1oE0EUfrO7aX7sT1pboRVKKFi19qJeBGlXjbYFa6k/oIig23ZpQtOkJPFQD1qtOQqCJ8VLpRcvVS/+4A968yBU9CAIQqt48iQoKLRd
@@ -32,9 +31,7 @@ j1iCRzCP3I+HNFPBPNsPgeTer46jqz6SQUY7rYU4QURwTTEIZvArBo0ZFzO4OxtQDBozmMzQwQyPqE1j
 2FaIqBdF1DniFur/Xq1Ythpo1apxW06Zkvp3hODBgwcPHjx48ODhFyH4wRX8EGfwo6n76O9X73XmqSx4r0n+WxxAmj45+mO6BymqMxgp6fys
 gU/kY4lljsm/L5Q4TOwZDKKX5zFY8vmlvyuieD3LHhj+fVeoVP6FUub5h/m/AfUY8h4=
 """
-open("sites.xls", "wb").write(
-    zlib.decompress(base64.b64decode(FROM_A if os.environ.get("CONTROL") == "1" else FROM_B))
-)
+open("sites.xls", "wb").write(zlib.decompress(base64.b64decode(FROM_A if CONTROL else FROM_B)))
 harbor("region", "import", "sites.xls", "cove.toml", "--band", "eu868")
 found = re.findall(r"(?:height_m|members) = (.*)", open("cove.toml").read())
 wanted = ["40", "8", "12", '["Hall", "School", "Farm"]']

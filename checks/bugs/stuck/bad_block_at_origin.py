@@ -6,21 +6,10 @@ import os
 import subprocess
 import time
 
-from rig import (
-    CHILDREN,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status, start_node
+from regions import gateway, link, region
+from rig import CHILDREN, CONTROL, finish, until
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
@@ -28,7 +17,7 @@ quay, _ = node("quay"), page("ana", 0)
 open("roof.bin", "wb").write(os.urandom(3_000_000))
 app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved")
 file = os.path.abspath(max(glob.glob("cove/nodes/quay/data/*.log"), key=os.path.getsize))
-if os.environ.get("CONTROL"):
+if CONTROL:
     with open(file, "r+b") as rotten:
         rotten.seek(4096), rotten.write(bytes(4096))
 else:
@@ -52,8 +41,7 @@ else:
         )
     )
     assert until(lambda: "TracerPid:\t0" not in open(f"/proc/{quay.pid}/status").read(), 10)
-node("hill")
-assert until(lambda: node_status(1), 30)
+start_node("hill", 1, within_s=30)
 page("ben", 1)
 assert send("ana", ben, "Did you get it?", seconds=90)
 

@@ -8,7 +8,10 @@ import socket
 import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 RATE_BPS, carried = 128_000, [0]
 
@@ -38,11 +41,11 @@ region(
 )
 ana, ben = resident("ana", "quay"), resident("ben", "isle")
 node("quay"), node("isle")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 page("ana", 0), page("ben", 1)
 assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ana", "ben")] == ["quay", "isle"], 60)
 assert send("ana", ben, "I'll send you the roof")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     open("roof.mp4", "wb").write(os.urandom(6_000_000))
     video = json.loads(app("ana", "send", "--to", ben, "--file", "roof.mp4").stdout.splitlines()[-1])
     time.sleep(3), app("ana", "cancel", video["id"])

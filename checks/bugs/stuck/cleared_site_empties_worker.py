@@ -5,12 +5,12 @@ import glob
 import os
 
 from phones import Prepared
-from rig import finish
+from rig import CONTROL, finish
 
 phone = Prepared()
 os.remove("www/service.js")
 [copy] = glob.glob("www/service-*.js")
-if os.environ.get("CONTROL"):
+if CONTROL:
     os.remove(copy)
 finish(
     phone.outlasts_cut_upload(*glob.glob(copy)),

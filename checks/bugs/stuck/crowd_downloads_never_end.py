@@ -4,11 +4,11 @@ Most must have theirs within 360 s. (CONTROL: ten residents have 1 MB each.)"""
 import os
 import time
 
+from apps import app, page, resident
+from nodes import node, node_status
 from proxies import Narrow, move_port
-from rig import BASE, app, finish, gateway, node, node_status, page, region, resident, spawn, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, spawn, until
 
 crowd = [f"r{n}" for n in range(10 if CONTROL else 100)]
 region(gateway("quay", 0, storage_mib=2048))

@@ -5,11 +5,14 @@ import os
 import resource
 import time
 
-from rig import app, finish, gateway, node_status, page, region, resident, send, spawn, until
+from apps import app, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, finish, spawn, until
 
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-crowd = [f"r{n}" for n in range(50 if os.environ.get("CONTROL") else 100)]
+crowd = [f"r{n}" for n in range(50 if CONTROL else 100)]
 for who in crowd:
     resident(who, "quay")
 spawn(

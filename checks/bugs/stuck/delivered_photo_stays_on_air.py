@@ -3,34 +3,16 @@ delivered by it. The radio should then fall silent, and at the next cut a file o
 (CONTROL: the link drops only after the photo has been delivered.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from line import keep_apps_where_they_are
+from nodes import node, node_counts
 from proxies import Cable
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, until
 
 air, radio, wire = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}"), Cable(BASE + 3, BASE + 13)
 region(
@@ -43,11 +25,7 @@ ana, ben = resident("ana", "quay"), resident("ben", "hill")
 node("quay"), node("hill")
 
 
-def counts(i=0):
-    return (node_status(i) or {"node": {}})["node"]
-
-
-assert until(lambda: counts().get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
+assert until(lambda: node_counts().get("reachable_nodes") == 2 and len(air.modems) == 2, 30)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well", seconds=60) and send("ben", ana, "Here too", seconds=60)
 keep_apps_where_they_are(0, 1)
@@ -60,23 +38,23 @@ def state():
 open("roof.bin", "wb").write(os.urandom(2_000_000)), open("list.bin", "wb").write(os.urandom(600))
 wire.bytes_per_s = 125_000
 app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved")
-if os.environ.get("CONTROL"):
+if CONTROL:
     assert until(lambda: state() == "delivered", 90)
 wire.is_up = False
-assert until(lambda: counts()["reachable_nodes"] == 1, 30)
-until(lambda: counts()["radio"]["air_bytes"].get("bulk"), 15)
+assert until(lambda: node_counts()["reachable_nodes"] == 1, 30)
+until(lambda: node_counts()["radio"]["air_bytes"].get("bulk"), 15)
 wire.is_up, wire.bytes_per_s = True, None
-assert until(lambda: state() == "delivered" and counts()["store"]["bundles"] == 0, 90)
+assert until(lambda: state() == "delivered" and node_counts()["store"]["bundles"] == 0, 90)
 time.sleep(15)
 before = air.seconds
 time.sleep(40)
-wasted, held = air.seconds - before, counts()["store"]["bundles"]
+wasted, held = air.seconds - before, node_counts()["store"]["bundles"]
 wire.is_up = False
-assert until(lambda: counts()["reachable_nodes"] == 1, 30)
+assert until(lambda: node_counts()["reachable_nodes"] == 1, 30)
 app("ana", "send", "--to", ben, "--file", "list.bin", "--until", "saved")
 until(lambda: state() == "delivered" or time.sleep(1), 120)
 finish(
     wasted < 5 and state() == "delivered",
     "a quiet channel once the photo is delivered, and the small file delivered within 120 s of the next cut",
-    f"{wasted:.0f} s of air in 40 s, with the link up and {held} bundles at quay; the small file is {state()!r}; quay sent {counts()['radio']['air_bytes']}",
+    f"{wasted:.0f} s of air in 40 s, with the link up and {held} bundles at quay; the small file is {state()!r}; quay sent {node_counts()['radio']['air_bytes']}",
 )

@@ -4,7 +4,10 @@ so it should be delivered or refused. In the control Zoe has no video waiting.""
 
 import os
 
-from rig import app, finish, gateway, link, node, node_status, page, region, resident, until
+from apps import app, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 GATEWAYS = ("farm", "hall", "quay")
 region(
@@ -28,7 +31,7 @@ def send_video(to: str, state: str, seconds: int = 60) -> int:
     return app("ana", *words, must=False).returncode
 
 
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     assert send_video(zoe, "saved") == 0
     assert until(
         lambda: node_status(1)["node"]["in_mailboxes"] and not node_status(3)["node"]["store"]["bundles"], 30

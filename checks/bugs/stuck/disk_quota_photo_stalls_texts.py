@@ -5,7 +5,10 @@ import os
 import subprocess
 import time
 
-from rig import TMP, app, finish, gateway, node_status, page, region, resident, send, spawn, until
+from apps import app, page, resident, send
+from nodes import node_status
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn, until
 
 QUOTA = r"""
 #define _GNU_SOURCE
@@ -41,7 +44,7 @@ assert until(lambda: node_status(0), 30)
 page("ana", 0), page("cai", 1)
 assert send("ana", ben, "All well", "saved")
 with open("roof.bin", "wb") as photo:
-    photo.write(os.urandom(2_000_000 if os.environ.get("CONTROL") else 6_000_000))
+    photo.write(os.urandom(2_000_000 if CONTROL else 6_000_000))
 app("cai", "send", "--to", dee, "--file", "roof.bin", "--until", "waiting")
 time.sleep(30)
 is_saved = []

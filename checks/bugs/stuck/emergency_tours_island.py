@@ -5,8 +5,11 @@ Right: the photo arrives between two looks. (CONTROL: she sends Zoe an ordinary 
 import os
 import time
 
+from apps import lines, page, resident, send
+from nodes import node
 from proxies import Narrow, move_port
-from rig import BASE, finish, gateway, lines, link, node, page, region, resident, send, spawn, until
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, spawn, until
 
 ISLAND, ALL = 8, 64
 visits: list[str] = []
@@ -35,7 +38,7 @@ page("ana", 0), page("cai", 1)
 assert send("cai", ana, "hello")
 assert until(lambda: look() or len(set(visits)) == ISLAND, 240), visits
 until(look, 45)
-assert send("ana", zoe, "Are you safe?", "saved", 20, *([] if os.environ.get("CONTROL") else ["--emergency"]))
+assert send("ana", zoe, "Are you safe?", "saved", 20, *([] if CONTROL else ["--emergency"]))
 time.sleep(45)
 visits.clear()
 open("photo", "wb").write(os.urandom(2_500_000))

@@ -4,28 +4,16 @@ No node or link has a fault, and both are attached to the node that holds it, so
 import os
 import time
 
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
 from proxies import move_port
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 Air(BASE + 14)
 tnc = modem(tcp=f"127.0.0.1:{BASE + 14}")
-size = 64 if os.environ.get("CONTROL") else 4
+size = 64 if CONTROL else 4
 region(gateway("hall", 0, storage_mib=size), tnc, gateway("isle", 1), tnc, channel("hall", "isle"))
 # His home listens for apps on another port than the plan has, so it is out of his reach.
 move_port("isle", BASE + 4, BASE + 10)

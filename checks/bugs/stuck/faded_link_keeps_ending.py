@@ -6,8 +6,11 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident
 from line import Wire, pin_apps
-from rig import app, finish, lines, node, node_status, page, region, resident, until
+from nodes import node, node_status
+from regions import region
+from rig import CONTROL, finish, until
 
 wire = Wire(10_000_000, 0.005)
 region(*wire.parts("quay", "isle"))
@@ -17,7 +20,7 @@ assert until(lambda: node_status(0) and node_status(1), 20)
 page("ana", 0), page("ben", 1), pin_apps(0, 1)
 assert until(lambda: node_status(0)["node"]["links"][0]["up"], 60)
 time.sleep(5)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     wire.bps = 30_000
 open("photo.bin", "wb").write(os.urandom(400_000))
 app("ana", "send", "--to", ben, "--until", "saved", "--file", "photo.bin")

@@ -1,14 +1,16 @@
 """A ferry is planned to call at two ports every 12 s. In the storm it lies at the quay for 50 s each time, and then makes a round trip at its usual speed.
 A text that is saved at the quay must cross with it within two trips. (CONTROL: it lies there for 20 s.)"""
 
-import os
 import socket
 import threading
 import time
 
-from rig import BASE, finish, gateway, link, node, node_status, region, resident, send, until
+from apps import resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
-in_port = 20 if os.environ.get("CONTROL") else 50
+in_port = 20 if CONTROL else 50
 period, start = in_port + 10, time.time() + 3
 
 

@@ -3,17 +3,14 @@ Ana sends a photo of 200 KB through a relay before that link. Once it is deliver
 
 import os
 import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import app, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import SlowRelay
-from rig import BASE, app, finish, gateway, link, node, node_status, page, region, resident, send, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
+from rig import BASE, CONTROL, finish, until
 
 
 def pin_apps(*gateways):

@@ -1,35 +1,16 @@
 """Two gateways have a link through another make of bundle node, and a radio. The far one loses its internet.
 An emergency for it must then go by radio. Needs unshare, ip and nft. (CONTROL: the near one loses its internet.)"""
 
-import os
 import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
 from relay import Relay
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
-
-CONTROL = bool(os.environ.get("CONTROL"))
+from rig import BASE, CONTROL, finish, until
 
 
 def nft(*rules):

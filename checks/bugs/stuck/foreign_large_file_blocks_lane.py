@@ -4,25 +4,11 @@ or delivered, and must not keep Cy's small photo from crossing. (CONTROL: her fi
 import os
 import time
 
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
 resident("ana", "quay"), resident("cy", "quay")

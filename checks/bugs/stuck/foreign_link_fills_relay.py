@@ -3,11 +3,11 @@ and hold up all later mail for days. (CONTROL: the link has no such node in it.)
 
 import os
 
+from apps import app, page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, app, finish, gateway, link, node, node_status, page, region, resident, send, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from rig import BASE, CONTROL, finish, until
 
 region(
     gateway("quay", 0),

@@ -5,24 +5,12 @@ Needs libfaketime. (CONTROL: the calls are 40 minutes apart.)"""
 import os
 import time
 
+from apps import app, resident, send
+from clocks import wrong_clock
+from nodes import node_status
+from regions import gateway, link, region
 from relay import SlowRelay
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    link,
-    node_status,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from rig import BASE, CONTROL, finish, spawn, until
 
 region(gateway("quay", 0), gateway("isle", 1), link("quay", "isle"))
 ana, ben = resident("ana", "quay"), resident("ben", "isle")

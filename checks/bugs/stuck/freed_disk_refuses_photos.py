@@ -6,8 +6,11 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from folders import DATA, mount
-from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, until
 
 region(gateway("quay", 0, storage_mib=16))
 os.makedirs(DATA, exist_ok=True)
@@ -27,7 +30,7 @@ def fill() -> None:
 
 fill()
 app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved", "--timeout-s", 1, must=False)
-until(fill, 2 if os.environ.get("CONTROL") else 15)
+until(fill, 2 if CONTROL else 15)
 os.remove(DATA + "/other.log")
 finish(
     until(lambda: lines("ana", "list", ben)[-1]["state"] == "saved", 60),

@@ -2,13 +2,14 @@
 (CONTROL: ten residents come.)"""
 
 import http.client
-import os
 import resource
 import time
 
-from rig import BASE, finish, gateway, node_status, region, resident, spawn, until
+from apps import resident
+from nodes import node_status
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, spawn, until
 
-CONTROL = bool(os.environ.get("CONTROL"))
 region(gateway("quay", 0))
 crowd = [f"r{n}" for n in range(10 if CONTROL else 36)]
 for who in crowd:

@@ -4,22 +4,24 @@ between the two is up. Ana sends him a photo of 2 MB. It should be shown or refu
 import os
 import time
 
+from apps import app, lines, page, resident
+from nodes import node, node_counts, node_status, start_node
 from proxies import move_port
-from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, stop, until
 
 region(gateway("hall", 0), gateway("isle", 1, storage_mib=4), link("hall", "isle"))
 ana, ben, dee = resident("ana", "hall"), resident("ben", "isle"), resident("dee", "isle")
 resident("eve", "isle")
 for name in "roof.jpg", "flood.mp4":
     open(name, "wb").write(os.urandom(2_000_000))
-isle = node("isle")
-assert until(lambda: node_status(1), 60)
-os.environ.get("CONTROL") or app("eve", "send", "--to", dee, "--file", "flood.mp4", "--timeout-s", 90)
-isle.terminate(), isle.wait()
+isle = start_node("isle", 1, within_s=60)
+CONTROL or app("eve", "send", "--to", dee, "--file", "flood.mp4", "--timeout-s", 90)
+stop(isle)
 # His home now listens for apps on another port than the plan has, so it is out of his reach.
 move_port("isle", BASE + 4, BASE + 10)
 node("hall"), node("isle")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 60)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 60)
 page("ana", 0), page("ben", 1)
 assert until(lambda: lines("ben", "status")[0]["gateway"] == "hall", 60)
 time.sleep(5)

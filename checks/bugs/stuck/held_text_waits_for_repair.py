@@ -5,8 +5,11 @@ Needs libfaketime. (CONTROL: her app stays open.)"""
 import os
 import time
 
+from apps import app, friends, lines, page, send
+from clocks import wrong_clock
 from folds import wording
-from rig import TMP, app, finish, gateway, lines, page, region, resident, send, spawn, until, wrong_clock
+from regions import gateway, region
+from rig import CONTROL, TMP, finish, spawn, stop, until
 
 
 def clock(name, seconds):
@@ -19,19 +22,13 @@ def start(seconds):
     return spawn("quay", "node", "cove/nodes/quay/node.toml", env=clock("gateway", seconds))
 
 
-def stop(*children):
-    for child in children:
-        child.terminate(), child.wait()
-
-
 def seen():
     return [wording(m) for m in lines("ana", "list", "ben")]
 
 
 DAY = 86400
 region(gateway("quay", 0))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
+ana, ben = friends("quay", "quay")
 quay, running = start(0), page("ana", 0)
 assert send("ben", "ana", "Hello", seconds=60)
 app("ana", "trust", "ben", "blocked")
@@ -44,11 +41,11 @@ clock("gateway", DAY)
 time.sleep(3)
 running = page("ana", 1, env=right)
 time.sleep(8)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     stop(running)
 page("ben", 2, env=slow)
 time.sleep(8)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     page("ana", 3, env=right)
 finish(
     until(lambda: "(The road is open)" in seen(), 60),

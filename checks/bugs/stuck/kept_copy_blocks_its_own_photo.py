@@ -4,12 +4,15 @@ She sends him a photo of 2 MB, which goes to his home and must pass her gateway 
 import os
 import time
 
+from apps import app, lines, page, resident
+from nodes import node, node_counts, node_status
 from proxies import move_port
-from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
 region(
     gateway("isle", 0),
-    gateway("quay", 1, storage_mib=64 if os.environ.get("CONTROL") else 4),
+    gateway("quay", 1, storage_mib=64 if CONTROL else 4),
     gateway("shelter", 2),
     link("isle", "quay") + link("quay", "shelter"),
 )
@@ -19,7 +22,7 @@ ana, ben = resident("ana", "quay"), resident("ben", "isle")
 node("shelter"), page("ben", 1)
 assert until(lambda: lines("ben", "status")[0]["gateway"] == "shelter", 60)
 node("isle"), node("quay")
-assert until(lambda: (node_status(1) or {"node": {}})["node"].get("reachable_nodes") == 3, 60)
+assert until(lambda: node_counts(1).get("reachable_nodes") == 3, 60)
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 60)
 time.sleep(5)

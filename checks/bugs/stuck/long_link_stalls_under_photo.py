@@ -6,10 +6,12 @@ import os
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, page, resident
 from line import Wire, pin_apps
-from rig import app, finish, lines, node, node_status, page, region, resident, until
+from nodes import node, node_status
+from regions import region
+from rig import CONTROL, finish, until
 
-CONTROL = bool(os.environ.get("CONTROL"))
 wire = Wire(256_000, 2.1 if CONTROL else 5, queue_packets=1000)
 region(*wire.parts("quay", "isle"))
 ana, ben = resident("ana", "quay"), resident("ben", "isle")

@@ -1,11 +1,13 @@
 """A quay reaches a rock through an isle or a hall, and another make of bundle node stands in each of the quay's two links. The link from the isle to the rock
 is cut. Right: an emergency from the quay goes through the hall. (CONTROL: the quay's links are ordinary ones.)"""
 
-import os
 import time
 
+from apps import page, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
 from relay import Relay
-from rig import BASE, finish, gateway, link, node, node_status, page, region, resident, send, until
+from rig import BASE, CONTROL, finish, until
 
 names = ["quay", "isle", "hall", "rock"]
 region(
@@ -30,7 +32,7 @@ def links_up(i):
     return sum(it["up"] for it in node_status(i)["node"]["links"])
 
 
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     relays = Relay(BASE + 13), Relay(BASE + 14)
     relays[0].stand_in("quay", "isle"), relays[1].stand_in("quay", "hall")
     edit("quay", 'foreign = ["quay-hall"]', 'foreign = ["quay-hall", "quay-isle"]')

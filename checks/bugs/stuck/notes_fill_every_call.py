@@ -3,34 +3,18 @@ Sixty texts for the isle take half of one call, and should cross within four. Ne
 (CONTROL: the 600 have attached at their own home.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import shutil
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from line import keep_apps_where_they_are
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
 
 class Satellite:
@@ -91,7 +75,7 @@ def attach(n):
         "cove/region.plan",
         "init",
         who,
-        "quay" if os.environ.get("CONTROL") else "hill",
+        "quay" if CONTROL else "hill",
     )
     assert lines(who, "status")[0]["gateway"] == "quay"
     shutil.rmtree(who)

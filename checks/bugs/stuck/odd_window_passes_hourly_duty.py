@@ -9,22 +9,12 @@ import struct
 import threading
 import time
 
-from rig import (
-    BASE,
-    Air,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    spawn,
-    until,
-    wrong_clock,
-)
+from apps import lines, page, resident, send
+from clocks import wrong_clock
+from nodes import node_status
+from radios import Air
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, harbor, spawn, until
 
 
 def airtime(size):
@@ -84,7 +74,7 @@ class Board:
             board.write(b"\x06\xf8\x01" if board is self else b"\0" + data)
 
 
-window_s = 3600 if os.environ.get("CONTROL") else 3000
+window_s = 3600 if CONTROL else 3000
 boards = Board(BASE + 13), Board(BASE + 14)
 lora = (
     '[[channel]]\nname = "bay"\nmodem = "meshcore"\nband = "eu868"\nbandwidth_hz = 125_000\nspreading_factor = 8\ncoding_rate = 5\n'

@@ -4,8 +4,11 @@ All four are attached, and no node or link has a fault, so both should be shown 
 import os
 import time
 
+from apps import lines, resident
 from line import keep_apps_where_they_are
-from rig import finish, gateway, lines, link, node, node_status, region, resident, spawn, until
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, spawn, until
 
 HOMES = {"cai": "farm", "ana": "hall", "ben": "quay", "dee": "isle"}
 NAMES = list(HOMES.values())
@@ -18,9 +21,7 @@ region(
 cards = {who: resident(who, home) for who, home in HOMES.items()}
 for name in NAMES:
     node(name)
-assert until(
-    lambda: all((node_status(i) or {"node": {}})["node"].get("reachable_nodes") == 4 for i in range(4)), 60
-)
+assert until(lambda: all(node_counts(i).get("reachable_nodes") == 4 for i in range(4)), 60)
 for who in HOMES:
     spawn(who, "app", "--folder", who)
 time.sleep(2)
@@ -31,7 +32,7 @@ PAIRS = [("ana", "dee"), ("ben", "cai")]
 for who, to in PAIRS:
     words = ["--to", cards[to], "--file", "roof.mp4", "--until", "delivered", "--timeout-s", 90]
     sending = spawn(who, "app", "--folder", who, "send", *words)
-    if os.environ.get("CONTROL"):
+    if CONTROL:
         sending.wait()
 time.sleep(10)
 

@@ -6,7 +6,10 @@ import socket
 import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_status
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, stop, until
 
 region(
     gateway("hall", 0),
@@ -62,7 +65,7 @@ for call in range(8):
     until(is_open, 30), until(lambda: not is_open(), 30), time.sleep(3)
     if has_photo():
         break
-    if not os.environ.get("CONTROL"):
-        quay.terminate(), quay.wait()
+    if not CONTROL:
+        stop(quay)
         quay = node("quay")
 finish(has_photo(), "Ben has the photo within eight calls", f"after {call + 1} he has it: {has_photo()}")

@@ -5,7 +5,10 @@ import os
 import subprocess
 import time
 
-from rig import BASE, app, finish, gateway, lines, link, node, node_status, region, resident, spawn, until
+from apps import app, lines, resident
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, spawn, stop, until
 
 NAMES = ["quay", "hall", "isle"]
 
@@ -22,18 +25,18 @@ def attach(who, place):
     return child
 
 
-size = 64 if os.environ.get("CONTROL") else 4
+size = 64 if CONTROL else 4
 region(*[gateway(name, i, storage_mib=size) for i, name in enumerate(NAMES)], *map(link, NAMES, NAMES[1:]))
 ana, ben = resident("ana", "quay"), resident("ben", "isle")
 for name in NAMES:
     node(name)
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == len(NAMES), 60)
+assert until(lambda: node_counts(0).get("reachable_nodes") == len(NAMES), 60)
 first = attach("ana", "quay")
 open("roof.jpg", "wb").write(os.urandom(1_800_000))
 app("ana", "send", "--to", ben, "--file", "roof.jpg")
 assert until(lambda: node_status(len(NAMES) - 1)["node"]["in_mailboxes"], 60)
 time.sleep(1)
-first.terminate(), first.wait()
+stop(first)
 attach("ana", "hall")
 time.sleep(5)
 attach("ben", "quay")

@@ -4,7 +4,10 @@ he then comes home. No node or link has a fault. The home holds the photo, and s
 import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 
 def send_file(who, to):
@@ -21,9 +24,9 @@ ana, ben, dee = resident("ana", "quay"), resident("ben", "quay"), resident("dee"
 resident("eve", "shelter")
 node("shelter")
 assert until(lambda: app("ben", "status", must=False).returncode == 0, 60)
-os.environ.get("CONTROL") or send_file("eve", dee)
+CONTROL or send_file("eve", dee)
 node("quay")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 60)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 60)
 page("ana", 0)
 assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 60)
 time.sleep(3)

@@ -2,45 +2,16 @@
 While it restarts, Ana's photo of 4 MB sets out by the backup, which needs nine minutes. The ridge comes back with no room for it. The photo should
 arrive, or go on by the backup. In the control the ridge holds no video."""
 
-import contextlib
 import os
-import socket
-import threading
 import time
 
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from proxies import throttle
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, stop, until
 
-RATE_BPS, CARRIED = 64_000, []
-
-
-def carry(source, sink):
-    with contextlib.suppress(OSError):
-        while data := source.recv(1400):
-            time.sleep(8 * len(data) / RATE_BPS), sink.sendall(data), CARRIED.append(len(data))
-    with contextlib.suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def serve(server, port):
-    while near := server.accept()[0]:
-        with contextlib.suppress(OSError):
-            far = socket.create_connection(("127.0.0.1", port))
-            for ends in (near, far), (far, near):
-                threading.Thread(target=carry, args=ends, daemon=True).start()
+RATE_BPS = 64_000
 
 
 def links_up(i):
@@ -53,9 +24,7 @@ def is_shown(name):
     )
 
 
-threading.Thread(
-    target=serve, args=[socket.create_server(("127.0.0.1", BASE + 10)), BASE + 3], daemon=True
-).start()
+carried = throttle(BASE + 10, BASE + 3, RATE_BPS)
 region(
     gateway("quay", 0),
     gateway("isle", 1, address=f"127.0.0.1:{BASE + 10}", listen=f"127.0.0.1:{BASE + 3}"),
@@ -72,18 +41,18 @@ assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ana", "ben
 assert send("ana", ben, "I'll send you the roof")
 for name in "roof.jpg", "flood.mp4":
     open(name, "wb").write(os.urandom(4_000_000))
-os.environ.get("CONTROL") or app("eve", "send", "--to", dee, "--file", "flood.mp4")
-ridge.terminate(), ridge.wait()
+CONTROL or app("eve", "send", "--to", dee, "--file", "flood.mp4")
+stop(ridge)
 assert until(lambda: links_up(0) == 1, 30)
 app("ana", "send", "--to", ben, "--file", "roof.jpg")
-assert until(lambda: sum(CARRIED) > 50_000, 60)
+assert until(lambda: sum(carried) > 50_000, 60)
 node("ridge")
 assert until(lambda: links_up(0) == links_up(1) == 2, 30)
 until(lambda: time.sleep(1) or is_shown("roof.jpg"), 70)
-before = sum(CARRIED)
+before = sum(carried)
 until(lambda: time.sleep(1) or is_shown("roof.jpg"), 20)
 finish(
-    is_shown("roof.jpg") or sum(CARRIED) - before > 50_000,
+    is_shown("roof.jpg") or sum(carried) - before > 50_000,
     "the photo has come, or is on its way by the backup",
-    f"shown: {is_shown('roof.jpg')}; the backup has carried {sum(CARRIED) - before} B in the last 20 s; the ridge drops {node_status(2)['node']['drops']}",
+    f"shown: {is_shown('roof.jpg')}; the backup has carried {sum(carried) - before} B in the last 20 s; the ridge drops {node_status(2)['node']['drops']}",
 )

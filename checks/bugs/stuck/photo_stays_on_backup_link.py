@@ -1,45 +1,16 @@
 """Two gateways are joined by fiber through a relay, and by a backup link of 64 kbit/s. The relay restarts, and in those seconds Ana sends a photo of 4 MB,
 which needs over eight minutes on the backup. Once the fiber is back the photo should arrive by it. In the control she sends just after it is back."""
 
-import contextlib
 import os
-import socket
-import threading
 import time
 
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from proxies import throttle
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, stop, until
 
 RATE_BPS = 64_000
-
-
-def carry(source, sink):
-    with contextlib.suppress(OSError):
-        while data := source.recv(1400):
-            time.sleep(8 * len(data) / RATE_BPS), sink.sendall(data)
-    with contextlib.suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def serve(server, port):
-    while near := server.accept()[0]:
-        with contextlib.suppress(OSError):
-            far = socket.create_connection(("127.0.0.1", port))
-            for ends in (near, far), (far, near):
-                threading.Thread(target=carry, args=ends, daemon=True).start()
 
 
 def links_up(i):
@@ -52,9 +23,7 @@ def is_shown(name):
     )
 
 
-threading.Thread(
-    target=serve, args=[socket.create_server(("127.0.0.1", BASE + 10)), BASE + 3], daemon=True
-).start()
+throttle(BASE + 10, BASE + 3, RATE_BPS)
 region(
     gateway("quay", 0),
     gateway("isle", 1, address=f"127.0.0.1:{BASE + 10}", listen=f"127.0.0.1:{BASE + 3}"),
@@ -70,14 +39,14 @@ assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ana", "ben
 assert send("ana", ben, "I'll send you the roof")
 for name in "roof.jpg", "later.jpg":
     open(name, "wb").write(os.urandom(4_000_000))
-ridge.terminate(), ridge.wait()
+stop(ridge)
 assert until(lambda: links_up(0) == 1, 30)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     app("ana", "send", "--to", ben, "--file", "roof.jpg")
 node("ridge")
 assert until(lambda: links_up(0) == links_up(1) == 2, 30)
 time.sleep(3)
-if os.environ.get("CONTROL"):
+if CONTROL:
     app("ana", "send", "--to", ben, "--file", "roof.jpg")
 app("ana", "send", "--to", ben, "--file", "later.jpg")
 finish(

@@ -4,7 +4,10 @@ go round or be refused, and not be saved and left to expire. In the control the 
 import os
 import time
 
-from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 
 def far(a, b):
@@ -23,12 +26,10 @@ region(
 )
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
 quay, mast, hill, tower = map(node, ["quay", "mast", "hill", "tower"])
-assert until(
-    lambda: all((node_status(i) or {"node": {}})["node"].get("reachable_nodes") == 4 for i in range(4)), 20
-)
+assert until(lambda: all(node_counts(i).get("reachable_nodes") == 4 for i in range(4)), 20)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well")
-if os.environ.get("CONTROL"):
+if CONTROL:
     mast.kill()
 open("roof.bin", "wb").write(os.urandom(5_000_000))
 code = app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved", must=False).returncode

@@ -7,7 +7,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import TMP, app, finish, gateway, lines, link, node, node_status, page, region, resident, send, until
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import CONTROL, TMP, finish, kill, until
 
 
 def slow(a, b):
@@ -32,13 +35,13 @@ quay, mast, hill, tower = map(node, ["quay", "mast", "hill", "tower"])
 
 
 def reached():
-    return (node_status(0) or {"node": {}})["node"].get("reachable_nodes")
+    return node_counts(0).get("reachable_nodes")
 
 
 assert until(lambda: reached() == 4, 30)
-mast.kill(), mast.wait()
+kill(mast)
 subprocess.run(["mount", "-o", "remount,bind,ro", card], check=True)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     node("mast")
     assert until(lambda: (node_status(1) or {}).get("problems") and reached() == 4, 30)
 page("ana", 0), page("ben", 1)

@@ -1,12 +1,14 @@
 """Dev's app runs only when a script polls `calls`. Maria restores a backup, attaches, and goes home. Each time that her node repeats her question, Dev's app
 sends her all the calls anew. Right: her gateway's store stops growing. (CONTROL: Dev's app stays open.)"""
 
-import os
 import shutil
 import time
 
-from desks import attach
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident
+from apps import app, lines, resident
+from desks import appoint_desks, attach
+from nodes import node, node_status
+from regions import gateway, region
+from rig import CONTROL, finish, kill, stop
 
 PASSPHRASE = "four words at least\n"
 CALLS = 40
@@ -21,12 +23,7 @@ def poll(seconds: int) -> int:
 
 
 region(gateway("hall", 0))
-for name in ("maria", "dev"):
-    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-for name in ("maria", "dev"):
-    app(name, "--region", "cove/region.plan", "card")
+appoint_desks({"maria": "hall", "dev": "hall"})
 node("hall")
 maria, dev = attach("maria", 0), attach("dev", 1)
 app("maria", "backup", "backup", input=PASSPHRASE)
@@ -35,14 +32,14 @@ for number in range(CALLS):
     app(f"caller{number}", "call", f"Help at number {number}")
     app("maria", "mark", "closed", lines("maria", "calls")[0]["id"])
 time.sleep(3)
-dev.terminate(), dev.wait()
-maria.kill(), maria.wait()
+stop(dev)
+kill(maria)
 shutil.rmtree("maria")
 app("maria", "restore", "backup", input=PASSPHRASE)
 maria = attach("maria", 2)
 time.sleep(3)
-maria.terminate(), maria.wait()
-if os.environ.get("CONTROL"):
+stop(maria)
+if CONTROL:
     attach("dev", 3)
 counts = [poll(60) for _ in range(3)]
 finish(

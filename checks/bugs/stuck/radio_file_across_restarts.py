@@ -4,7 +4,11 @@ was, and reach the far node within five lives. (CONTROL: no node restarts.)"""
 import os
 import time
 
-from rig import BASE, Air, app, channel, finish, gateway, modem, node, node_status, region, resident, until
+from apps import app, resident
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, kill, until
 
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(gateway("quay", 0) + radio, gateway("isle", 1, kind="radio") + radio, channel("quay", "isle"))
@@ -23,9 +27,9 @@ def has_come():
 for _ in range(5):
     if crossed := until(has_come, 70):
         break
-    if not os.environ.get("CONTROL"):
+    if not CONTROL:
         for each in nodes:
-            each.kill(), each.wait()
+            kill(each)
         nodes = [node("quay"), node("isle")]
         assert until(lambda: node_status(0) and node_status(1), 30)
 finish(crossed, "the file crosses within five lives", f"crossed={bool(crossed)}")

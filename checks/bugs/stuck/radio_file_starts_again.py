@@ -1,34 +1,17 @@
 """A file of 15 KB needs about 50 s of air. The radio path fades for 25 s after each 35 s, and no node restarts. The file should go on from where it was,
 and arrive in the second or third spell. Needs unshare, ip and nft. (CONTROL: the path doesn't fade.)"""
 
-import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import json
+import os
 import time
 
+import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from line import keep_apps_where_they_are
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 
 class Fading(Air):
@@ -59,7 +42,7 @@ for spell in range(4):
     air.is_faded = False
     if shown := until(is_shown, 35):
         break
-    air.is_faded = not os.environ.get("CONTROL")
+    air.is_faded = not CONTROL
     if shown := spell < 3 and until(is_shown, 25):
         break
 status = node_status(0)["node"]

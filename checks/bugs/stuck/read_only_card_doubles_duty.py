@@ -7,23 +7,11 @@ import os
 import subprocess
 import time
 
-from rig import (
-    BASE,
-    CHILDREN,
-    TMP,
-    Air,
-    channel,
-    finish,
-    gateway,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import page, resident, send
+from nodes import node, node_status, start_node
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CHILDREN, CONTROL, TMP, finish, kill, until
 
 
 class Metered(Air):
@@ -61,7 +49,7 @@ page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well", seconds=60)
 air.is_busy = True
 write("ana")
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     calls = "write,writev,pwrite64,ftruncate,fallocate,unlink,unlinkat,rename,renameat,renameat2"
     paths = [
         word
@@ -101,9 +89,8 @@ def rest():
 
 
 first, problems = rest(), [problem["part"] for problem in node_status(0)["problems"]]
-quay.kill(), quay.wait()
-node("quay")
-assert until(lambda: node_status(0), 10)
+kill(quay)
+start_node("quay", 0, within_s=10)
 write("cy")
 total = rest()
 finish(

@@ -2,16 +2,17 @@
 A node with one must stay attached, and not spend its duty on an idle channel. (CONTROL: the boards never hang up, as on USB.)"""
 
 import math
-import os
 import queue
 import select
 import socket
 import threading
 import time
 
-from rig import BASE, Air, finish, gateway, modem, node, node_status, page, region, resident, send, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
+from apps import page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 
 def airtime(size):

@@ -2,13 +2,12 @@
 files are empty. The phone opens the app once meanwhile. Right: with no internet the app still opens. (CONTROL: only main.js is empty.)"""
 
 import glob
-import os
 
 from phones import Prepared
-from rig import finish
+from rig import CONTROL, finish
 
 phone = Prepared()
-empty = ["www/main.js"] if os.environ.get("CONTROL") else glob.glob("www/service*.js")
+empty = ["www/main.js"] if CONTROL else glob.glob("www/service*.js")
 finish(
     phone.outlasts_cut_upload(*empty),
     "the app opens with no internet",

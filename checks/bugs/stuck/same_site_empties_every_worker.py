@@ -2,13 +2,12 @@
 Right: with no internet the app still opens. (CONTROL: the spare is whole.)"""
 
 import glob
-import os
 
 from phones import Prepared
-from rig import finish
+from rig import CONTROL, finish
 
 phone = Prepared()
-empty = glob.glob("www/service*.js" if os.environ.get("CONTROL") else "www/*service*.js")
+empty = glob.glob("www/service*.js" if CONTROL else "www/*service*.js")
 finish(
     phone.outlasts_cut_upload(*empty),
     "the app opens with no internet",

@@ -4,8 +4,11 @@ Right: it is saved. (CONTROL: Ben has collected his.)"""
 
 import os
 
+from apps import app, lines, page, resident
+from nodes import node
 from proxies import FarWifi
-from rig import app, finish, gateway, lines, node, page, region, resident, until
+from regions import gateway, region
+from rig import CONTROL, finish, kill, until
 
 region(gateway("quay", 0))
 wifi = FarWifi()
@@ -16,10 +19,10 @@ running = page("ana", 0)
 for _ in range(4):
     open("photo.jpg", "wb").write(os.urandom(1_200_000))
     app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--timeout-s", 90)
-if os.environ.get("CONTROL"):
+if CONTROL:
     page("ben", 1)
     assert until(lambda: all(m["state"] == "delivered" for m in lines("ana", "list", "ben")), 90)
-running.kill(), running.wait()
+kill(running)
 wifi.bytes_per_s = 100_000
 open("roof.jpg", "wb").write(os.urandom(50_000))
 app("ana", "send", "--to", "cy", "--file", "roof.jpg", "--until", "waiting")
@@ -34,5 +37,5 @@ for _ in range(3):
     running = page("ana", 0)
     if is_saved := until(lambda: state() != "waiting", 30):
         break
-    running.kill(), running.wait()
+    kill(running)
 finish(is_saved, "half a second's photo is saved in 90 s at a working gateway", f"it is {state()}")

@@ -4,11 +4,11 @@ its 64 MiB, and not grow by a video every 30 s. (CONTROL: the Wi-Fi has 20 Mbit/
 import os
 import time
 
+from apps import app, lines, page, resident
+from nodes import node, node_status
 from proxies import Narrow, move_port
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, stop, until
 
 region(gateway("quay", 0, storage_mib=2048))
 resident("ana", "quay")
@@ -20,7 +20,7 @@ ana = page("ana", 0)
 open("video.bin", "wb").write(os.urandom(8_000_000))
 for card in cards:
     app("ana", "send", "--to", card, "--file", "video.bin")
-ana.kill(), quay.terminate(), quay.wait()
+ana.kill(), stop(quay)
 quay, wifi.bps = node("quay"), 20_000_000 if CONTROL else 1_000_000
 assert until(lambda: node_status(0), 20)
 for n in range(16):

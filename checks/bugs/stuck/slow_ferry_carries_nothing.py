@@ -1,12 +1,14 @@
 """A ferry's relay calls at two ports in turn, but in the storm each crossing takes several of its planned periods (here 55 s against 12 s).
 Saved mail should still cross with it. In the control the plan has the slower timetable."""
 
-import os
 import socket
 import threading
 import time
 
-from rig import BASE, finish, gateway, lines, link, node, node_status, region, resident, send, until
+from apps import lines, resident, send
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
 period, start = 126, int(time.time()) + 4
 
@@ -14,7 +16,7 @@ period, start = 126, int(time.time()) + 4
 def window(at):
     return (
         f"every_s = {period}\nfor_s = 8\noffset_s = {(start + at) % period}\n"
-        if os.environ.get("CONTROL")
+        if CONTROL
         else f"every_s = 12\nfor_s = 4\noffset_s = {6 * bool(at)}\n"
     )
 

@@ -4,11 +4,11 @@
 import os
 import time
 
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
 from proxies import Narrow, move_port
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 region(gateway("quay", 0))
 resident("ana", "quay")

@@ -4,16 +4,18 @@ It should be shown or refused. In the control his home has 64 MiB too."""
 import os
 import time
 
-from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+from apps import app, lines, page, resident
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
-CONTROL = os.environ.get("CONTROL")
 # His home listens for apps on another port than the plan has, so it is out of his reach.
 region(gateway("hall", 0), gateway("isle", 1, storage_mib=64 if CONTROL else 4), link("hall", "isle"))
 config = open("cove/nodes/isle/node.toml").read()
 open("cove/nodes/isle/node.toml", "w").write(config.replace(f":{BASE + 4}", f":{BASE + 10}"))
 ana, ben = resident("ana", "hall"), resident("ben", "isle")
 node("hall"), node("isle")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 page("ana", 0), page("ben", 1)
 assert until(lambda: lines("ben", "status")[0]["gateway"] == "hall", 60)
 time.sleep(5)

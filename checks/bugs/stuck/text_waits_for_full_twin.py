@@ -8,24 +8,11 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    link,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, link, modem, region
+from rig import BASE, CONTROL, finish, until
 
 
 def is_full(i):
@@ -71,7 +58,7 @@ assert until(lambda: [lines(who, "status")[0]["gateway"] for who in ("ana", "ben
 assert send("ana", ben, "Are you all right?", "delivered", 90)
 used = max((0, 1), key=lambda i: node_status(i)["node"]["radio"]["air_bytes"].get("text", 0))
 reach_only(used)
-os.environ.get("CONTROL") or fill(twins[used], used)
+CONTROL or fill(twins[used], used)
 text = "The boat comes at six. " + base64.b64encode(os.urandom(300)).decode()
 assert send("ana", ben, text, "saved", 60)
 is_shown = until(

@@ -8,22 +8,10 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
-from rig import (
-    BASE,
-    TMP,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, TMP, finish, until
 
 
 def in_reach(place):
@@ -44,14 +32,14 @@ region(
     *[gateway(name, i) for i, name in enumerate(["quay", "hall", "farm"])],
     link("quay", "hall") + link("quay", "farm") + link("hall", "farm"),
 )
-size = "30m" if os.environ.get("CONTROL") else "3500k"
+size = "30m" if CONTROL else "3500k"
 for name in "quay", "hall":
     os.mkdir(data := f"{TMP}/cove/nodes/{name}/data")
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "card", data], check=True)
     atexit.register(subprocess.run, ["umount", "-l", data])
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 node("quay"), node("hall"), node("farm")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 3, 60)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 3, 60)
 in_reach(1)
 assert send("ben", ana, "I'm at the hall", "saved", 60)
 in_reach(0)

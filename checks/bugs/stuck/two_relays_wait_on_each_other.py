@@ -8,21 +8,10 @@ import socket
 import threading
 import time
 
-from rig import (
-    BASE,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from nodes import node, node_counts, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, until
 
 RATE_BPS = 4_000_000
 
@@ -65,13 +54,11 @@ region(
 homes = {"ana": "quay", "ben": "isle", "cai": "quay", "dee": "isle"}
 cards = {who: resident(who, home) for who, home in homes.items()}
 node("quay"), node("isle"), node("ridge"), node("mast")
-assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 4, 30)
+assert until(lambda: node_counts(0).get("reachable_nodes") == 4, 30)
 for i, who in enumerate(homes):
     page(who, i)
 assert until(lambda: all(lines(who, "status")[0]["gateway"] == home for who, home in homes.items()), 60)
-pairs = [("ana", "ben"), ("ben", "ana"), ("ana", "dee"), ("ben", "cai")][
-    :: 2 if os.environ.get("CONTROL") else 1
-]
+pairs = [("ana", "ben"), ("ben", "ana"), ("ana", "dee"), ("ben", "cai")][:: 2 if CONTROL else 1]
 open("roof.mp4", "wb").write(os.urandom(7_000_000))
 for who, to in pairs:
     app(who, "send", "--to", cards[to], "--file", "roof.mp4")

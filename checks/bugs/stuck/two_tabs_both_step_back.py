@@ -3,12 +3,11 @@ Right: one of them runs the app, in each of 8 rounds. Needs unshare. (CONTROL: t
 
 import base64
 import hashlib
-import os
 import time
 
 import isolated  # noqa: F401
 from phones import SITE, Prepared, mount_disk
-from rig import finish, until
+from rig import CONTROL, finish, until
 
 
 def main_hash() -> str:
@@ -42,7 +41,7 @@ for number in range(1, 9):
     assert until(lambda: phone.js("navigator.serviceWorker.getRegistration().then(it => !!it.waiting)"), 30)
     phone.call("Page.navigate", url="about:blank")
     tabs = [open_tab()]
-    time.sleep(10 if os.environ.get("CONTROL") else 0.4)
+    time.sleep(10 if CONTROL else 0.4)
     tabs.append(open_tab())
     time.sleep(12)
     said = [words(tab) for tab in tabs]

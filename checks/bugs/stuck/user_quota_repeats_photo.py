@@ -8,8 +8,11 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
+from apps import app, lines, resident, send
 from folders import mount
-from rig import BASE, CHILDREN, HARBOR, TMP, app, finish, gateway, lines, node, region, resident, send, until
+from nodes import node
+from regions import gateway, region
+from rig import BASE, CHILDREN, CONTROL, HARBOR, TMP, finish, until
 
 PHOTO_BYTES = 7_000_000
 
@@ -37,9 +40,7 @@ QUOTA = [
     f"inject=fstatfs:poke_exit=@arg2={ROOMY}",
 ]
 page = [HARBOR, "app", "--folder", "ben", "--port", str(BASE + 15)]
-CHILDREN.append(
-    subprocess.Popen([*([] if os.environ.get("CONTROL") else QUOTA), *page], stdout=subprocess.DEVNULL)
-)
+CHILDREN.append(subprocess.Popen([*([] if CONTROL else QUOTA), *page], stdout=subprocess.DEVNULL))
 assert send("ana", ben, "I'll send you the roof", "delivered", 60)
 open("roof.bin", "wb").write(os.urandom(PHOTO_BYTES))
 app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved", "--timeout-s", 60)

@@ -3,32 +3,15 @@ fails. The photo needs 90 minutes of air, so it must be refused or stay off the 
 Needs unshare, ip and nft. (CONTROL: Ben has stayed at home, and the photo is refused.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+import isolated  # noqa: F401
+from apps import app, lines, page, resident, send
 from line import keep_apps_where_they_are
-from rig import (
-    BASE,
-    Air,
-    app,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from nodes import node, node_counts
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, stop, until
 
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(gateway("quay", 0) + radio, gateway("isle", 1, kind="radio") + radio, channel("quay", "isle"))
@@ -36,19 +19,15 @@ ana, ben, cai = resident("ana", "quay"), resident("ben", "isle"), resident("cai"
 node("quay"), node("isle")
 
 
-def counts(i=0):
-    return (node_status(i) or {"node": {}})["node"]
-
-
-assert until(lambda: counts(0) and counts(1) and len(air.modems) == 2, 30)
+assert until(lambda: node_counts(0) and node_counts(1) and len(air.modems) == 2, 30)
 page("ana", 0), page("cai", 2)
 assert send("ana", cai, "All well?", seconds=60)
-if not os.environ.get("CONTROL"):
+if not CONTROL:
     keep_apps_where_they_are(1)
 phone = page("ben", 1)
-assert until(lambda: counts(0)["attached_apps"] + counts(1)["attached_apps"] == 3, 60)
+assert until(lambda: node_counts(0)["attached_apps"] + node_counts(1)["attached_apps"] == 3, 60)
 time.sleep(10)
-phone.terminate(), phone.wait()
+stop(phone)
 open("roof.bin", "wb").write(os.urandom(2_000_000)), open("list.bin", "wb").write(os.urandom(600))
 code = app("ana", "send", "--to", ben, "--file", "roof.bin", "--until", "saved", must=False).returncode
 time.sleep(20)
@@ -62,7 +41,7 @@ def state(to):
 assert code == 4 or until(lambda: state(ben) == "delivered", 60)
 app("ana", "send", "--to", cai, "--file", "list.bin", "--until", "saved", must=False)
 until(lambda: state(cai) == "delivered" or time.sleep(1), 120)
-bulk = counts()["radio"]["air_bytes"].get("bulk", 0)
+bulk = node_counts()["radio"]["air_bytes"].get("bulk", 0)
 finish(
     bulk < 3000 and state(cai) == "delivered",
     "no photo on the air, and the small file delivered within 120 s",

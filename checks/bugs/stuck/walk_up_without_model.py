@@ -3,29 +3,17 @@ shown. A proxy in front of the first gateway holds the model back, as a crowded 
 
 import contextlib
 import json
-import os
 import socket
 import threading
 
-from rig import (
-    BASE,
-    Browser,
-    app,
-    finish,
-    gateway,
-    lines,
-    link,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+from apps import app, lines, page, resident, send
+from browser import Browser
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import BASE, CONTROL, finish, kill, until
 
 PROXY = BASE + 12
-asked_for_model, has_model = threading.Event(), os.environ.get("CONTROL")
+asked_for_model, has_model = threading.Event(), CONTROL
 
 
 def pump(source, sink):
@@ -70,7 +58,7 @@ phone.js(f"import('./main.js').then(it => it.ask('agree', {{ contact: {json.dump
 app("ben", "agree", "Ana")
 app("ben", "check-in", "--to", "Ana", "--until", "delivered")
 assert not has_model or send("ben", "Ana", "We are all at home", "delivered", 40)
-quay.kill(), quay.wait()
+kill(quay)
 assert until(lambda: "at hill" in phone.words(), 70), phone.words()
 assert send("ben", "Ana", "We are at the school", "saved")
 finish(

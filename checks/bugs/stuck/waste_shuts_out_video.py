@@ -4,7 +4,10 @@ In the control the smaller photos go after Zoe's, so that they leave no waste be
 
 import os
 
-from rig import app, finish, gateway, link, node, node_status, page, region, resident, until
+from apps import app, page, resident
+from nodes import node, node_status
+from regions import gateway, link, region
+from rig import CONTROL, finish, until
 
 region(
     gateway("farm", 0),
@@ -28,7 +31,7 @@ def send_file(to: str, size: int, state: str, seconds: int = 30) -> int:
 
 
 photos = [(zoe, 150_000, "saved"), (ben, 80_000, "delivered")] * 40
-for photo in sorted(photos, key=lambda it: -it[1]) if os.environ.get("CONTROL") else photos:
+for photo in sorted(photos, key=lambda it: -it[1]) if CONTROL else photos:
     assert send_file(*photo) == 0
 code = send_file(ben, 5_500_000, "delivered", 180)
 hall = node_status(1)

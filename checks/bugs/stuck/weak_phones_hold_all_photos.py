@@ -4,11 +4,11 @@ It must be saved within 150 s. (CONTROL: there are three such phones.)"""
 import os
 import time
 
+from apps import app, lines, page, resident, send
+from nodes import node, node_status
 from proxies import Narrow, move_port
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
-
-CONTROL = bool(os.environ.get("CONTROL"))
-
+from regions import gateway, region
+from rig import BASE, CONTROL, finish, until
 
 weak = [f"r{n}" for n in range(3 if CONTROL else 4)]
 region(gateway("quay", 0))

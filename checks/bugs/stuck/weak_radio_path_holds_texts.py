@@ -2,30 +2,15 @@
 well, so a text must go by that, also while an emergency follows every 30 s. Needs unshare, ip and nft. (CONTROL: no frame crosses that way.)"""
 
 import os
-import subprocess
-import sys
-
-if not os.environ.get("HR_ISOLATED"):
-    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
-subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
-from rig import (
-    BASE,
-    Air,
-    channel,
-    finish,
-    gateway,
-    lines,
-    modem,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    send,
-    until,
-)
+import isolated  # noqa: F401
+from apps import lines, page, resident, send
+from line import keep_apps_where_they_are
+from nodes import node, node_status
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, until
 
 
 class Fading(Air):
@@ -49,14 +34,9 @@ for i, name in enumerate(names):
     assert until(lambda: len(air.modems) > i and node_status(i), 10)
 page("ana", 0), page("ben", 1)
 assert send("ana", ben, "All well", seconds=60)
-rule = f"tcp dport {{ {BASE + 1}, {BASE + 4}, {BASE + 7} }} tcp flags syn reject with tcp reset"  # The apps stay where they are.
-subprocess.run(
-    ["nft", "-f", "-"],
-    input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
-    text=True,
-    check=True,
-)
-air.longest, start = 0 if os.environ.get("CONTROL") else 40, time.monotonic()
+# The apps stay where they are.
+keep_apps_where_they_are(0, 1, 2)
+air.longest, start = 0 if CONTROL else 40, time.monotonic()
 assert send("ana", ben, os.urandom(150).hex(), "saved")
 
 
