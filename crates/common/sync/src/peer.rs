@@ -2,9 +2,9 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use serde::Serialize;
 
@@ -29,7 +29,7 @@ pub struct Peer<Name> {
     /// The latest batch of each row that is not yet acknowledged.
     sent: BTreeMap<Name, u64>,
     under_way: BTreeMap<u64, Batch<Name>>,
-    wait: Duration,
+    patience: Backoff,
     /// When all that is under way counts as lost. Each acknowledgement puts it off, as a slow way is not a broken one.
     lost_at: Instant,
 }
@@ -67,7 +67,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             lacking: BTreeSet::new(),
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
-            wait: pace.first_wait,
+            patience: Backoff::new(pace.first_wait, pace.longest_wait),
             lost_at: Instant::ZERO,
         }
     }
@@ -95,7 +95,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     /// Whether an acknowledgement is overdue, and none has come since.
     pub fn is_unanswered(&self) -> bool {
-        self.wait > self.pace.first_wait
+        self.patience.has_grown()
     }
 
     pub fn handle(&mut self, now: Instant, message: Message<Name>, table: &impl Table<Name>) -> Heard<Name> {
@@ -142,7 +142,8 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     fn confirm(&mut self, now: Instant, number: u64) -> Vec<Name> {
         let Some(Batch { mut names, .. }) = self.under_way.remove(&number) else { return Vec::new() };
-        (self.wait, self.lost_at) = (self.pace.first_wait, now + self.wait);
+        self.lost_at = now + self.patience.wait();
+        self.patience.reset();
         names.retain(|name| {
             let is_latest = self.sent.get(name) == Some(&number);
             is_latest && self.sent.remove(name).is_some() && !self.changed.contains(name)
@@ -178,7 +179,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             batch.names.push(name);
         }
         if self.under_way.is_empty() {
-            self.lost_at = now + self.wait;
+            self.lost_at = now + self.patience.wait();
         }
         self.under_way.insert(self.last_number, batch);
         Some(Message { run: self.run, number: self.last_number, items })
@@ -204,7 +205,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     }
 
     fn take_back(&mut self) {
-        self.wait = (2 * self.wait).min(self.pace.longest_wait);
+        self.patience.fail();
         self.changed.extend(std::mem::take(&mut self.sent).into_keys());
         for Batch { digest, lists, .. } in std::mem::take(&mut self.under_way).into_values() {
             self.digest = self.digest.max(digest);

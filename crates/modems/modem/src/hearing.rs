@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 
 use crate::ModemEvent;
 
 /// A neighbour answers mail at once, so this many frames in a row are seldom all met with silence.
 const UNANSWERED_FRAMES: u32 = 8;
-const FIRST_PATIENCE: Duration = Duration::from_secs(60);
-/// The neighbours may really be gone, so each reset that doesn't help doubles the wait, up to this.
-const MOST_PATIENCE: Duration = Duration::from_secs(3600);
+/// The neighbours may really be gone, so each reset that doesn't help doubles the wait.
+const PATIENCE: Backoff = Backoff::new(Duration::from_secs(60), Duration::from_secs(3600));
 
 /// A fault that only the air shows. A reset may cure it, and only a heard frame proves that it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,12 +24,12 @@ pub enum ReceiverFault {
 pub struct Hearing {
     /// When the first frame left since one was heard, and how many have.
     unanswered: Option<(Instant, u32)>,
-    patience: Duration,
+    patience: Backoff,
 }
 
 impl Default for Hearing {
     fn default() -> Self {
-        Self { unanswered: None, patience: FIRST_PATIENCE }
+        Self { unanswered: None, patience: PATIENCE }
     }
 }
 
@@ -41,8 +41,9 @@ impl Hearing {
             ModemEvent::Left => {
                 let (since, frames) = self.unanswered.get_or_insert((now, 0));
                 *frames += 1;
-                if *frames >= UNANSWERED_FRAMES && now - *since >= self.patience {
-                    *self = Self { unanswered: None, patience: (2 * self.patience).min(MOST_PATIENCE) };
+                if *frames >= UNANSWERED_FRAMES && now - *since >= self.patience.wait() {
+                    self.unanswered = None;
+                    self.patience.fail();
                     return Err(ReceiverFault::Deaf);
                 }
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_alert::LONGEST_LIFETIME;
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 
@@ -35,7 +36,7 @@ pub fn lifetime(message: &[u8]) -> Duration {
 pub struct Link {
     /// When the summary is next said again, if it ever is.
     pub repeats_at: Option<Instant>,
-    pause: Duration,
+    pause: Backoff,
     /// What summaries have lately asked for, and when. Those that piled up all ask for the same.
     asked: Vec<(BulletinId, Instant)>,
     pub owes_summary: bool,
@@ -50,7 +51,7 @@ impl Link {
     pub fn greeting(now: Instant, is_foreign: bool) -> Self {
         Self {
             repeats_at: is_foreign.then_some(now + REPEAT_EVERY),
-            pause: REPEAT_EVERY,
+            pause: Backoff::new(REPEAT_EVERY, SLOWEST_REPEAT),
             asked: Vec::new(),
             owes_summary: true,
             owes_clock: false,
@@ -67,8 +68,7 @@ impl Link {
 
     pub fn drive(&mut self, now: Instant) {
         if self.repeats_at.is_some_and(|at| at <= now) {
-            (self.owes_summary, self.repeats_at) = (true, Some(now + self.pause));
-            self.pause = (self.pause * 2).min(SLOWEST_REPEAT);
+            (self.owes_summary, self.repeats_at) = (true, Some(now + self.pause.fail()));
         }
     }
 
@@ -89,7 +89,7 @@ impl Link {
 
     /// Only the end with the older plan answers with its own summary, so the two can't answer each other for ever.
     pub fn hear_summary(&mut self, now: Instant, summary: &Summary, shelf: &mut Shelf) {
-        self.pause = REPEAT_EVERY;
+        self.pause.reset();
         self.repeats_at = self.repeats_at.map(|at| at.min(now + REPEAT_EVERY));
         self.owes_summary |= shelf.plans.serial().is_some_and(|own| summary.plan > Some(own));
         let plan = summary.plan.and_then(|serial| shelf.plans.after(serial));

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use harbor_backoff::Backoff;
 use harbor_bundle::Bundle;
 use harbor_stack::Orphans;
 use harbor_store::{FileDisk, FileId, Key, Mark, is_named};
@@ -26,7 +27,7 @@ use crate::{Config, Remote};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Between tries of a log that can't be read, or whose mail finds no room. It doubles.
-const PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(600)];
+const PAUSE: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(600));
 const BATCH_BYTES: usize = 1 << 20;
 /// How long the end of a life waits for a covered log to be copied.
 const COPY_PATIENCE: Duration = Duration::from_secs(10);
@@ -103,7 +104,7 @@ impl Drop for Footing {
             let (data, handle) = &*footing;
             while let Some(Err(error)) = covered(data, handle).map(|old| copy(&old, data)) {
                 tracing::warn!(%error, "cannot copy the mail that a mount has covered");
-                std::thread::sleep(PAUSES[0]);
+                std::thread::sleep(PAUSE.wait());
             }
             Ok(())
         });
@@ -149,15 +150,14 @@ pub(crate) async fn take_in(node: Remote, config: Config) -> Option<()> {
             tokio::spawn(insist(node.clone(), folder.clone()));
         }
         known = found;
-        tokio::time::sleep(PAUSES[0]).await;
+        tokio::time::sleep(PAUSE.wait()).await;
     }
 }
 
 async fn insist(node: Remote, folder: PathBuf) {
-    let mut pause = PAUSES[0];
+    let mut pause = PAUSE;
     while empty(&node, folder.clone()).await.is_err() {
-        tokio::time::sleep(pause).await;
-        pause = (2 * pause).min(PAUSES[1]);
+        tokio::time::sleep(pause.fail()).await;
     }
     tracing::info!(folder = %folder.display(), "took in the mail of a log that had been out of reach");
 }
@@ -166,7 +166,7 @@ async fn insist(node: Remote, folder: PathBuf) {
 async fn empty(node: &Remote, folder: PathBuf) -> anyhow::Result<()> {
     let (uptime, path) = (Uptime::start(), folder.clone());
     let mut log = spawn_blocking(move || Orphans::open(uptime.now(), FileDisk::open(path)?)).await??;
-    let (mut left, mut pause, records) = (log.keys(), PAUSES[0], log.take_other_records());
+    let (mut left, mut pause, records) = (log.keys(), PAUSE, log.take_other_records());
     let records_mark = node.ask(|reply| Event::OrphanRecords(records, reply)).await?;
     loop {
         let mut refused = Vec::new();
@@ -183,8 +183,8 @@ async fn empty(node: &Remote, folder: PathBuf) -> anyhow::Result<()> {
             until_durable(node, records_mark).await?;
             return Ok(spawn_blocking(move || fs::remove_dir_all(folder)).await??);
         }
-        tokio::time::sleep(pause).await;
-        (left, pause) = (refused, (2 * pause).min(PAUSES[1]));
+        tokio::time::sleep(pause.fail()).await;
+        left = refused;
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use harbor_stack::{Input, SecondFolder};
 use harbor_store::FileDisk;
@@ -23,7 +24,7 @@ use crate::event::{Event, Events};
 use crate::setup::Setup;
 
 /// Between tries of a folder that has failed. It doubles, and begins short as the node's last life may still hold the lock.
-const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
+const PAUSE: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(60));
 /// Only a write would otherwise show that the folder has gone.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// Many times what the node has under way at once.
@@ -64,15 +65,15 @@ impl Second {
 
 impl Keeper {
     fn run(self) {
-        let mut pause = PAUSES[0];
+        let mut pause = PAUSE;
         while let Err(error) = self.serve() {
-            if pause < PAUSES[1] && 2 * pause >= PAUSES[1] {
+            let wait = pause.fail();
+            if wait < pause.wait() && pause.is_longest() {
                 tracing::warn!(error = format!("{error:#}"), "cannot keep a second folder");
             }
-            if self.letters.recv_timeout(pause) == Err(RecvTimeoutError::Disconnected) {
+            if self.letters.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
-            pause = (2 * pause).min(PAUSES[1]);
         }
     }
 

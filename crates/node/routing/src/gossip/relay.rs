@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 
 use crate::graph::Hop;
 
-/// The wait for a confirmation doubles between these, as the relay may be much slower than the plan says.
-const LEAST_PATIENCE: Duration = Duration::from_secs(4);
-const MOST_PATIENCE: Duration = Duration::from_secs(256);
+/// The wait for a confirmation doubles, as the relay may be much slower than the plan says.
+const PATIENCE: Backoff = Backoff::new(Duration::from_secs(4), Duration::from_secs(256));
 
 pub(super) struct Batch {
     pub hops: Vec<Hop>,
@@ -22,25 +22,27 @@ pub(super) struct Relay {
     /// The last batch's. The first is random, as the relay may still have an earlier session's confirmations.
     number: u32,
     unconfirmed: Option<(Batch, Instant)>,
-    patience: Duration,
+    patience: Backoff,
     /// The far end's batch that has yet to be confirmed.
     pub to_confirm: Option<u32>,
 }
 
 impl Relay {
     pub fn new(number: u32) -> Self {
-        Self { number, unconfirmed: None, patience: LEAST_PATIENCE, to_confirm: None }
+        Self { number, unconfirmed: None, patience: PATIENCE, to_confirm: None }
     }
 
     /// Returns the batch's number.
     pub fn send(&mut self, now: Instant, batch: Batch) -> u32 {
-        (self.number, self.unconfirmed) = (self.number.wrapping_add(1), Some((batch, now + self.patience)));
+        (self.number, self.unconfirmed) =
+            (self.number.wrapping_add(1), Some((batch, now + self.patience.wait())));
         self.number
     }
 
     pub fn hear_confirmation(&mut self, number: u32) {
         if number == self.number {
-            (self.unconfirmed, self.patience) = (None, LEAST_PATIENCE);
+            self.unconfirmed = None;
+            self.patience.reset();
         }
     }
 
@@ -51,7 +53,7 @@ impl Relay {
 
     pub fn take_overdue(&mut self, now: Instant) -> Option<Batch> {
         let (batch, _) = self.unconfirmed.take_if(|(_, until)| *until <= now)?;
-        self.patience = (self.patience * 2).min(MOST_PATIENCE);
+        self.patience.fail();
         Some(batch)
     }
 }
