@@ -130,12 +130,12 @@ impl Plan {
     }
 
     /// The first of [`Self::heirs`] that stands. Nodes that are cut off from all of those choose one of their own.
-    /// A home abroad stands for all of its county, which finds its heir, so only its refuge comes after it.
+    /// A home abroad stands for all of its county, which finds its heir, so only other counties' nodes come after it.
     pub fn first_heir(&self, home: NodeId, mut stands: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
         if home.is_abroad() {
             return Some(home)
                 .filter(|&home| stands(home))
-                .or_else(|| self.region.refuge_of(home).into_iter().find(|&node| stands(node)));
+                .or_else(|| self.region.heirs_abroad(home).into_iter().find(|&node| stands(node)));
         }
         let listed = Some(self.heirs(home)).filter(|heirs| !heirs.is_empty())?;
         let first = listed.iter().copied().find(|&node| stands(node));

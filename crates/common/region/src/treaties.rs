@@ -1,8 +1,13 @@
 //! What a plan says of the other counties that its mail can reach.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Channel, CountyCode, NodeId, PublicKey, Region, Sketch};
+
+/// Of each neighbour's nodes at a border, so many are a home's heirs.
+const BORDER_HEIRS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Treaties {
@@ -68,7 +73,7 @@ impl Region {
         channel.members.iter().any(|&member| self.is_guest(member))
     }
 
-    /// The last heirs of a home, in order. Starting at a different one for each home spreads a county's mail.
+    /// The refuge of a home's county, in order. Starting at a different one for each home spreads a county's mail.
     pub fn refuge_of(&self, home: NodeId) -> Vec<NodeId> {
         let Some(treaties) = &self.treaties else { return Vec::new() };
         let gateways: &[NodeId] = match home.county() {
@@ -77,6 +82,26 @@ impl Region {
         };
         let mut heirs = Vec::from_iter(gateways.iter().map(|gateway| gateway.seen_from(treaties.code)));
         heirs.rotate_left(usize::from(home.number()) % gateways.len().max(1));
+        heirs
+    }
+
+    /// Those who stand in for a home in another county, in order and county by county: its refuge, and then its
+    /// neighbours' nodes at its borders. Its mail and its evacuees' notes would wait at those anyway, but each at another.
+    pub fn heirs_abroad(&self, home: NodeId) -> Vec<NodeId> {
+        let Some((own, row)) = self.code().zip(home.county().and_then(|code| self.county(code))) else {
+            return Vec::new();
+        };
+        let beyond = row.sketch.ties.iter().map(|tie| tie.to).filter(|node| node.is_abroad());
+        let mut heirs = self.refuge_of(home);
+        for nodes in Vec::from_iter(BTreeSet::from_iter(beyond)).chunk_by(|a, b| a.county() == b.county()) {
+            let in_turn = nodes.iter().cycle().skip(usize::from(home.number()) % nodes.len());
+            for node in in_turn.take(BORDER_HEIRS).map(|node| node.seen_from(own)) {
+                let last = heirs.iter().rposition(|heir| heir.county() == node.county());
+                if !heirs.contains(&node) {
+                    heirs.insert(last.map_or(heirs.len(), |last| last + 1), node);
+                }
+            }
+        }
         heirs
     }
 }

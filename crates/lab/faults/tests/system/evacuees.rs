@@ -5,7 +5,7 @@
 //! ```
 
 use harbor_bundle::Class;
-use harbor_region::NodeId;
+use harbor_region::{NodeId, NodeKind};
 use harbor_scenario::{Action, ResidentId, StartDisk};
 
 use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
@@ -77,6 +77,34 @@ fn the_refuge_passes_mail_on_when_a_whole_county_is_gone() {
         story.send(1000, [CAI, BOB], 60);
         story.settles_by(2 * HOUR_S);
     }
+}
+
+#[test]
+fn evacuees_in_two_counties_find_each_other_when_their_own_is_gone_and_has_no_refuge() {
+    // Its one neighbour has no gateway.
+    let mut story = Story::new([0, 1], &[(0, 1, WIFI)], &[&[1, 2], &[2, 3]]);
+    story.counties = ["coast", "coast", "hills", "moors"].map(String::from).into();
+    story.region.nodes[2].kind = NodeKind::Radio;
+    story.at(10, Action::Kill(COAST.into()));
+    story.go(20, ANN, 3);
+    story.go(20, BOB, 2);
+    story.send(400, [ANN, BOB], 60);
+    story.send(400, [BOB, ANN], 60);
+    story.settles_by(2 * HOUR_S);
+}
+
+#[test]
+fn evacuees_find_each_other_when_their_refuge_is_gone_with_their_county() {
+    // The coast and its refuge both border on the hills and on the moors.
+    let links = [(0, 1), (0, 2), (0, 4), (1, 2), (1, 4), (2, 3), (4, 5), (2, 4)].map(|(a, b)| (a, b, WIFI));
+    let mut story = Story::new([0, 0], &links, &[]);
+    story.counties = ["coast", "fens", "hills", "hills", "moors", "moors"].map(String::from).into();
+    story.at(10, Action::Kill(vec![NodeId(0), NodeId(1)]));
+    story.go(20, ANN, 3);
+    story.go(20, BOB, 5);
+    story.send(400, [ANN, BOB], 60);
+    story.send(400, [BOB, ANN], 60);
+    story.settles_by(2 * HOUR_S);
 }
 
 #[test]

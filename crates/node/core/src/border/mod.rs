@@ -86,9 +86,14 @@ pub fn status<D: Disk>(custody: &Custody<D>, router: &Router) -> Vec<BorderStatu
     let queued = router.all_queues().filter_map(|queue| {
         Some((region.guest(queue.contact.peer)?.name, u64::from(queue.bundles), queue.sealed_bytes))
     });
-    let parked = custody.index.with_passports().filter(|(_, entry)| matches!(entry.place, Place::Parked(_)));
-    let parked =
-        parked.map(|(key, entry)| (entry.course.target, 1, custody.sealed_bytes(key, &entry).into()));
+    let parked = custody.index.with_passports().filter_map(|(key, entry)| {
+        let node = match entry.place {
+            Place::Parked(_) => entry.course.target,
+            Place::Mailbox => entry.to.home,
+            _ => return None,
+        };
+        Some((node, 1, custody.sealed_bytes(key, &entry).into()))
+    });
     for (node, bundles, bytes) in queued.chain(parked) {
         if let Some(border) = borders.iter_mut().find(|border| Some(border.county) == node.county()) {
             (border.waiting, border.waiting_bytes) = (border.waiting + bundles, border.waiting_bytes + bytes);

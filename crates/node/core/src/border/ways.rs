@@ -60,8 +60,8 @@ impl Ways {
         Err((until - cx.now).max(RESTS[0]))
     }
 
-    /// The course of a bundle that is about to be routed. One that has rested tries its home and that county's refuge
-    /// in turn.
+    /// The course of a bundle that is about to be routed. One that has rested tries its home's county and each that
+    /// has heirs of it, in turn.
     pub fn address<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -88,9 +88,15 @@ impl Ways {
         if entry.role == Role::Note && entry.to.hint != 0 {
             return course;
         }
-        let refuge = cx.routes.graph().plan().region.refuge_of(home).into_iter();
-        let mut refuge = refuge.filter(|_| course.target.county() == home.county());
-        let heir = refuge.find(|&heir| cx.routes.takes(cx.now, heir, entry.needs_disk()));
+        let heirs = cx.routes.graph().plan().region.heirs_abroad(home);
+        let tried = heirs.iter().rposition(|heir| heir.county() == course.target.county());
+        let next = tried.filter(|_| heirs.contains(&course.target)).map(|last| last + 1).or((course
+            .target
+            .county()
+            == home.county())
+        .then_some(0));
+        let mut untried = heirs.into_iter().skip(next.unwrap_or(usize::MAX));
+        let heir = untried.find(|&heir| cx.routes.takes(cx.now, heir, entry.needs_disk()));
         Course::to(heir.unwrap_or(home), Stage::Open)
     }
 

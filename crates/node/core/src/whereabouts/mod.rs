@@ -58,10 +58,10 @@ impl From<Signed> for Note {
     }
 }
 
-/// Whether the plan names this node to stand in for that home, in its own county or as its refuge.
+/// Whether the plan names this node to stand in for that home, in its own county or from another.
 fn is_heir<D>(cx: &Context<D>, home: NodeId) -> bool {
     let plan = cx.routes.graph().plan();
-    plan.heirs(home).contains(&cx.me) || home.is_abroad() && plan.region.refuge_of(home).contains(&cx.me)
+    plan.heirs(home).contains(&cx.me) || plan.region.heirs_abroad(home).contains(&cx.me)
 }
 
 pub struct Whereabouts {
