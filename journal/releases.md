@@ -50,7 +50,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | seed | what failed | cause |
 | --- | --- | --- |
 | 99002339 | A message that could have arrived was never shown | Not traced |
-| 99001483 | No disk held a bundle as its custodian | A gateway goes back to an old disk while its mirror's disk is full. A repair from the origin still brings the text. 0.4.0 passes. From reading, we suspect `give_way` in `mirror/guardian.rs` |
+| 99001483 | No disk held a bundle as its custodian | Fixed. A mirror whose disk was full [erased a copy long after its ward had vouched for it](bugs/full_mirror_erases_last_copy.md) |
 | 99001952 | A resident never saw an alert | Fixed: [its issuer's slow clock was put right while it waited](bugs/corrected_alerter_unheard.md) |
 | 99002783 | Order | Not traced |
 | 99002077 | Order | Not traced |

@@ -9,8 +9,7 @@ fn known_issue_a_text_that_could_arrive_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "no disk held bundle")]
-fn known_issue_some_disk_always_holds_a_saved_bundle() {
+fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
     play_open("99001483");
 }
 

@@ -13,6 +13,7 @@ use harbor_store::{Disk, Error, Key, Mark, RECORD_OVERHEAD_BYTES, Store};
 use harbor_sync::{Peer, Table};
 use serde::{Deserialize, Serialize};
 
+use super::lingering::Lingering;
 use super::rows::{self, Item, Name, ToHolder, ToWard};
 use super::ties::Run;
 use crate::custody::record::COPY_V1;
@@ -79,6 +80,7 @@ pub struct Copies {
     superseded: Vec<Key>,
     /// Acknowledgements that wait for the disk.
     answers: Vec<(Mark, NodeId, ToWard)>,
+    lingering: Lingering,
 }
 
 /// Where copies are kept, with its clock's reading.
@@ -200,6 +202,39 @@ impl Copies {
         self.superseded.drain(..).for_each(|key| store.remove(key));
     }
 
+    /// Removes a copy that its ward still wants.
+    fn give_up<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
+        let pieces = Vec::from_iter(item.names().filter_map(|name| self.get_mut(ward, name).copied()));
+        if store.stats().failing
+            && !matches!(item, Item::Sent(_))
+            && self.lingering.has_room(item, pieces.iter().map(|piece| piece.bytes as usize).sum())
+            && let Ok(records) = pieces.iter().map(|piece| store.get(piece.key)).collect()
+        {
+            self.lingering.keep(ward, item, records);
+        }
+        self.remove(store, ward, item);
+    }
+
+    /// For a ward that has restarted or fallen silent. True if that brought any copy back.
+    pub fn take_up_lingering<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId) -> bool {
+        let before = self.count;
+        for (item, records) in self.lingering.of(ward) {
+            if self.get_mut(ward, (item, 0)).is_none() {
+                for record in records {
+                    store.put(&record).into_iter().for_each(|key| _ = self.replay(key, &record));
+                }
+            }
+        }
+        self.count > before
+    }
+
+    /// Once the disk takes writes, what was given up has left it.
+    pub fn end_lingering<D: Disk>(&mut self, store: &Store<D>) {
+        if !store.stats().failing {
+            self.lingering = Lingering::default();
+        }
+    }
+
     fn forget(&mut self, ward: NodeId, name: Name) -> Option<Key> {
         let copy = self.held.get_mut(&ward)?.remove(&name)?;
         self.count -= 1;
@@ -232,9 +267,13 @@ impl Copies {
         ToHolder { run, message }: ToHolder,
         room: Room,
     ) {
+        let has_restarted = self.runs.insert(ward, run) != Some(run);
+        if has_restarted && self.take_up_lingering(shelf.store, ward) {
+            peer.meet();
+        }
         let heard = peer.handle(now, message, &View { copies: self, shelf, ward });
         // A ward that has restarted has forgotten the pieces that it had acknowledged.
-        if self.runs.insert(ward, run) != Some(run) {
+        if has_restarted {
             let owed = self.items(ward).filter(|(_, copy)| copy.is_owed);
             owed.flat_map(|(item, _)| item.names()).for_each(|name| peer.note_change(name));
         }
@@ -250,12 +289,15 @@ impl Copies {
         for (name @ (item, piece), row) in heard.rows {
             match (row, self.get_mut(ward, name)) {
                 _ if matches!(item, Item::Sent(_)) || piece >= item.pieces() => {}
-                (Some(_), Some(Copy { is_yielding: true, .. })) => {
-                    self.remove(shelf.store, ward, item);
+                // In a later run its own may be this very copy, handed back and not yet on its disk.
+                (Some(_), Some(copy)) if copy.is_yielding && copy.run == run => {
+                    self.give_up(shelf.store, ward, item);
                     refused.push(item);
                 }
                 // Its record keeps the earlier run, which after a restart here costs only its being sent again.
-                (Some(_), Some(copy)) => (copy.run, copy.is_owed, copy.was_sent_back) = (run, false, false),
+                (Some(_), Some(copy)) => {
+                    *copy = Copy { run, is_owed: false, was_sent_back: false, is_yielding: false, ..*copy }
+                }
                 (Some(row), None) => {
                     let has_room = self.fits(room, item, self.rank_of(ward, name, &row), row.len() as u64)
                         && (!item.is_file() || shelf.has_spare_room());
@@ -285,7 +327,7 @@ impl Copies {
     /// owed again at the next meeting.
     fn end_return<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
         if !(store.stats().hung && matches!(item, Item::Message { .. })) {
-            return self.remove(store, ward, item);
+            return self.give_up(store, ward, item);
         }
         for name in item.names() {
             if let Some(copy) = self.get_mut(ward, name) {

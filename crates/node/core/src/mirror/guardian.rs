@@ -46,6 +46,7 @@ struct Ward {
     peer: Peer<Name>,
     is_reached: bool,
     next_meeting: Instant,
+    link_changes: u64,
     /// While IP reaches it, and it takes nothing back.
     unanswered_since: Option<Instant>,
     /// The start of the silence that was last acted on, and how many of the [`SILENCES`] had passed.
@@ -71,7 +72,7 @@ impl Guardian {
         for node in self.copies.wards().chain(letters.iter().map(|letter| letter.0)) {
             self.wards.entry(node).or_insert_with(|| Ward::new(cx, node));
         }
-        self.wards.iter_mut().for_each(|(&node, ward)| ward.review(cx, node, &self.copies));
+        self.wards.iter_mut().for_each(|(&node, ward)| ward.review(cx, node, &mut self.copies));
         let store = cx.custody.store_stats();
         if store.failing && !store.hung {
             self.takes_files_from = now + FILES_PAUSE;
@@ -81,6 +82,7 @@ impl Guardian {
             let room = room(cx, &self.copies, self.takes_files_from <= now);
             self.copies.hear(now, &mut shelf(cx), (node, &mut ward.peer), letter, room);
         }
+        self.copies.end_lingering(cx.custody.store_mut());
         self.give_way(cx);
         for (&node, ward) in &mut self.wards {
             ward.act(cx, node, &mut self.copies, deposits);
@@ -130,6 +132,7 @@ impl Ward {
             peer: Peer::new(0, Pace::LINK),
             is_reached,
             next_meeting,
+            link_changes: 0,
             unanswered_since,
             acted_on,
             discharged_at,
@@ -143,19 +146,27 @@ impl Ward {
         self.is_reached && self.unanswered_since.is_none()
     }
 
-    fn review<D>(&mut self, cx: &mut Context<D>, node: NodeId, copies: &Copies) {
+    fn review<D: Disk>(&mut self, cx: &mut Context<D>, node: NodeId, copies: &mut Copies) {
+        let was_sound = self.is_sound();
         if !std::mem::replace(&mut self.is_reached, cx.routes.reaches(node)) && self.is_reached {
             let compares = self.next_meeting == Instant::ZERO || copies.items(node).next().is_some();
             (self.peer, self.next_meeting) = (rows::new_peer(cx, node, compares), cx.now + MEET_EVERY);
         }
-        if self.is_reached && self.next_meeting <= cx.now {
+        // A ward that has restarted doesn't turn to a holder whose disk fails, so that must ask.
+        let is_failing = cx.custody.store_stats().failing;
+        let has_news =
+            std::mem::replace(&mut self.link_changes, cx.routes.link_changes()) != self.link_changes;
+        if self.is_reached && (self.next_meeting <= cx.now || is_failing && has_news) {
             self.next_meeting = cx.now + MEET_EVERY;
-            if copies.items(node).any(|(item, _)| matches!(item, Item::Message { .. })) {
+            if is_failing || copies.items(node).any(|(item, _)| matches!(item, Item::Message { .. })) {
                 self.peer.meet();
             }
         }
         let is_unanswered = self.is_reached && self.peer.is_unanswered();
         self.unanswered_since = is_unanswered.then(|| self.unanswered_since.unwrap_or(cx.now));
+        if was_sound && !self.is_sound() && copies.take_up_lingering(cx.custody.store_mut(), node) {
+            self.peer.meet();
+        }
     }
 
     fn act<D: Disk>(

@@ -6,7 +6,7 @@
 //! | `rows` | What the two keep alike |
 //! | `mirroring` | The ward's side: which of its `holders` gets each message, what comes back (`returns`), and when to say "saved" |
 //! | `queued` | Mail that waits for the radio |
-//! | `copies` | The holder's side: inert records, and what it answers |
+//! | `copies` | The holder's side: inert records, what it answers, and what is `lingering` on a disk that fails |
 //! | `guardian` | A node as a holder, which sends the copies on when their ward has gone |
 //! | `folder` | A second folder as a holder, for a node with no mirror |
 
@@ -14,6 +14,7 @@ mod copies;
 mod folder;
 mod guardian;
 mod holders;
+mod lingering;
 mod mirroring;
 mod queued;
 mod returns;

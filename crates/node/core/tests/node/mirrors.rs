@@ -295,3 +295,30 @@ fn a_wiped_gateway_does_not_count_on_the_node_that_a_visitor_left_long_ago() {
     rig.run_ms(50);
     assert_eq!(rig.status(0).in_mailboxes, 1);
 }
+
+#[test]
+fn a_copy_that_gave_way_on_a_full_disk_serves_until_it_has_left_that_disk() {
+    for wipes in 0..3 {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.detach(bob);
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(5);
+        rig.detach(ann);
+        rig.node(1).disk_mut().set_capacity(Some(0));
+        rig.resident(1);
+        rig.run_s(25);
+        assert!(rig.tally(1, "copy_gave_way") > 0 && rig.status(1).mirrored_bytes == 0);
+        for _ in 0..wipes {
+            rig.wipe(0);
+            rig.run_s(20);
+        }
+        (wipes == 0).then(|| rig.kill(0));
+        rig.run_s(20);
+        rig.node(1).disk_mut().set_capacity(None);
+        rig.run_s(80);
+        rig.attach(bob, 1);
+        rig.run_s(5);
+        assert!(rig.apps[bob].copies_of(&text) > 0, "{wipes}");
+    }
+}
