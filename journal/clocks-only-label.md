@@ -40,6 +40,12 @@ Fault seed 98100047 reported a text expired 12 s into its minute. Its sender's d
 
 Two other rules were weighed and not built. To presume only where the clocks agreed at the send needs no stored bit, but withholds the report from every right device at a gateway that has lost its time. To guess no time at all after such a pair also holds back the steady time of a fast device that was really closed for days.
 
+## Two clocks that go back together
+
+In fault seed 101000941 a device and its gateway were both set back 54 years, and so bore each other out. The device was put right while it had no gateway, and its next gateway was right too. That looked like 54 years of sleep, and a text was reported expired after 46 minutes. The plan's date would have bounded that leap, but not one of a few days, and the lab's plans have none.
+
+The app had seen both clocks agree on a later time before. It now stores the latest such time, carries it forward by what it counts, and guesses no more than the time since. The price falls on a device and a gateway that were fast together and were put right. Until the guesses that it has withheld add up to that lead, the app calls a text overdue where it would have reported it expired.
+
 ## What it costs
 
 A text from a block that 0.4.0 threw away is now on the device, folded. A sender whose clock is slow has a first text after an unblock folded, where 0.4.0 showed it after a round trip. An app that counts little time may repeat an unconfirmed text for weeks.

@@ -58,6 +58,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99001463 | A group's lists differ | A member is added again by someone who then leaves for good. Her requests for the list seem to be refused by a full store of 32 KiB, as the trial passes with 256 KiB. Posts still reach her |
 | 99001680 | A gap stayed pending after its expiry | [Fixed](bugs/gap_pending_behind_undated_text.md). A sender whose clock was in doubt gave no date, so nothing told of a blackout |
 | 99001985 | All settled only after 30 hours | Not traced |
+| 101000941, from a later run | A text was reported expired within its lifetime | Fixed: [its device's and its gateway's clocks went back together](clocks-only-label.md#two-clocks-that-go-back-together) |
 
 ### Upgrades
 

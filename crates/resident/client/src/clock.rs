@@ -98,6 +98,8 @@ pub struct Clock {
     guessed: Duration,
     /// How often a gateway has been unable to prove the time for which the app was away.
     breaks: u32,
+    /// The latest Unix time on which the device and a gateway have ever agreed, with the time counted since.
+    agreed: Instant,
     /// The app has been closed, or the device may have slept, since the witness.
     #[serde(skip)]
     was_away: bool,
@@ -127,6 +129,7 @@ impl Clock {
             passed: Instant::ZERO,
             guessed: Duration::ZERO,
             breaks: 0,
+            agreed: Instant::ZERO,
             was_away: false,
             seen: None,
             last_reading: Instant::ZERO,
@@ -207,6 +210,7 @@ impl Clock {
         let elapsed = reading.steady - std::mem::replace(&mut self.last_reading, reading.steady);
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
+        self.agreed += elapsed;
         if !leap((expected - reading.wall).max(reading.wall - expected)).is_zero() {
             self.seen = None;
         }
@@ -257,6 +261,7 @@ impl Clock {
             if said.run == gateway.run {
                 let proven = gateway.uptime - said.uptime;
                 (missed, was_set) = (proven.saturating_sub(ran), !agree(then.wall + proven, self.wall));
+                self.agreed += leap(missed);
             } else {
                 missed = self.missed_by_walls((said, then), gateway);
                 self.guessed += leap(missed);
@@ -271,6 +276,7 @@ impl Clock {
         self.stored_at += leap(missed);
         if agree(gateway.unix, self.wall) {
             self.faith = Faith::Confirmed;
+            self.agreed = self.agreed.max(gateway.unix.min(self.wall));
         } else if was_set || gateway.unix > self.wall {
             self.faith = Faith::Doubted;
         } else if may_be_set && self.faith == Faith::Confirmed {
@@ -289,7 +295,8 @@ impl Clock {
         let missed = elapsed.saturating_sub(self.now - then.steady);
         // Two clocks that were slow together and have been put right leap as if time had passed.
         let unix = self.wall.max(gateway.unix);
-        if self.passed <= unix + TOLERANCE { missed.min(unix - self.passed) } else { missed }
+        let reached = [self.passed, self.agreed].into_iter().filter(|&at| at <= unix + TOLERANCE);
+        reached.map(|at| unix - at).fold(missed, Duration::min)
     }
 }
 

@@ -34,7 +34,7 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     records.put_profile(&profile);
     let old: Option<OldClock> = records.find(Table::Profile, CLOCK_ROW)?;
     if let Some((head, _, passed, ..)) = old {
-        records.put(Table::Profile, CLOCK_ROW, &(head, passed, Duration::ZERO, 0_u32));
+        records.put(Table::Profile, CLOCK_ROW, &(head, passed, Duration::ZERO, 0_u32, Instant::ZERO));
     }
     for row in records.rows(Table::Disputes)? {
         records.remove(Table::Disputes, row);

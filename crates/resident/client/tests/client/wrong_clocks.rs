@@ -278,9 +278,11 @@ fn a_device_that_is_set_ahead_between_two_gateways_calls_a_text_overdue_and_deli
     assert!(world.screen(B, A) == ["the road is open"] && world.is_delivered(A, id));
 }
 
-/// A device and its gateway are five days slow, and are put right as both restart.
-fn slow_together() -> (World, harbor_client::MessageId) {
+/// After so many days off, a device and its gateway are five days slow. They are put right as both restart.
+fn slow_together(days_off: i64) -> (World, harbor_client::MessageId) {
     let mut world = World::on_devices(0);
+    switch_off(&mut world, days_off);
+    world.now += secs(1);
     (world.wrong_s[A], world.gateway_wrong_s) = (-5 * DAY, -5 * DAY);
     world.restart(A);
     let id = world.send(A, B, "the road is open");
@@ -291,8 +293,14 @@ fn slow_together() -> (World, harbor_client::MessageId) {
 }
 
 #[test]
+fn no_time_passes_when_two_clocks_return_to_a_time_that_they_had_agreed_on() {
+    let (world, _) = slow_together(0);
+    assert_eq!(world.lateness(A), Lateness::Overdue(OverdueBy::Device));
+}
+
+#[test]
 fn a_text_arrives_although_clocks_that_were_slow_together_say_that_it_has_expired() {
-    let (mut world, id) = slow_together();
+    let (mut world, id) = slow_together(30);
     assert_eq!(world.lateness(A), Lateness::Presumed(OverdueBy::DeviceAndGateway));
     (world.air, world.kept) = Default::default();
     world.restart(A);
