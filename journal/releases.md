@@ -49,7 +49,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 
 | seed | what failed | cause |
 | --- | --- | --- |
-| 99002339 | A message that could have arrived was never shown | Not traced |
+| 99002339 | A message that could have arrived was never shown | Fixed. [Questions after an untaken call](bugs/questions_use_up_duty.md) never grew rarer, and took all of a relay's duty |
 | 99001483 | No disk held a bundle as its custodian | Fixed. A mirror whose disk was full [erased a copy long after its ward had vouched for it](bugs/full_mirror_erases_last_copy.md) |
 | 99001952 | A resident never saw an alert | Fixed: [its issuer's slow clock was put right while it waited](bugs/corrected_alerter_unheard.md) |
 | 99002783 | Order | Not traced |

@@ -3,12 +3,6 @@
 use crate::stranded::play_open;
 
 #[test]
-#[should_panic(expected = "could have arrived, and was never shown")]
-fn known_issue_a_text_that_could_arrive_is_shown() {
-    play_open("99002339");
-}
-
-#[test]
 fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
     play_open("99001483");
 }

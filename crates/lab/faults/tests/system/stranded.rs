@@ -50,6 +50,11 @@ fn a_long_text_crosses_a_lossy_channel_of_short_frames() {
 }
 
 #[test]
+fn questions_after_an_untaken_call_leave_a_scarce_channel_to_bulk() {
+    play_open("99002339");
+}
+
+#[test]
 fn calls_that_nobody_takes_hold_no_receipt_up_until_it_expires() {
     play_open("56000977");
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use harbor_bundle::app::{ToApp, ToNode};
+use harbor_bundle::app::{ToApp, ToNode, Untaken};
 use harbor_bundle::{Call, Envelope, Kind, Lifetime};
 use harbor_calls::{FromDesk, ToDesk};
 use harbor_region::{Desk, NodeId};
@@ -38,6 +38,28 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
     rig.release(caller, call.id());
     rig.attach(near, 0);
     assert_eq!(rig.apps[near].copies_of(&call), 1);
+}
+
+/// Her app lists it again after each answer, and each question may draw one.
+#[test]
+fn listing_an_untaken_call_again_brings_no_more_questions() {
+    let questions = |lists_again: bool| {
+        let mut rig = Rig::line(&[64; 2]);
+        let (desk, caller) = (rig.resident(0), rig.resident(1));
+        let (desk, name) = (rig.apps[desk].key().mailbox(NodeId(0)), *b"its name");
+        let call = Untaken { name, desk, words: vec![(name, vec![Call::TICKETED; 40].into())] };
+        rig.kill(0);
+        for round in 0..60 {
+            if round == 0 || lists_again {
+                rig.say(caller, ToNode::Untaken(vec![call.clone()]));
+            }
+            rig.run_s(180);
+        }
+        rig.tally(1, "untaken_calls_sent")
+    };
+    let unprompted = questions(false);
+    assert!((3..10).contains(&unprompted), "{unprompted}");
+    assert_eq!(questions(true), unprompted);
 }
 
 /// The bytes are those of 0.4.0, which kept a record for each open word, with a letter if it was taken.

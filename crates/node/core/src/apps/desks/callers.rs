@@ -58,7 +58,8 @@ fn is_dark<D>(cx: &mut Context<D>, node: NodeId) -> bool {
 }
 
 impl Apps {
-    /// These replace what the caller had left.
+    /// These replace what the caller had left. A call that is listed as before keeps its times: each question may draw an
+    /// answer, and each answer a new list, so the questions would otherwise never grow rarer.
     pub(in crate::apps) fn hear_caller<D>(
         &mut self,
         cx: &mut Context<D>,
@@ -67,7 +68,7 @@ impl Apps {
     ) {
         let Some(home) = cx.directory.get(caller).map(|known| known.home) else { return };
         let (held, mut bytes) = (&mut self.desks.callers.held, 0);
-        held.remove(&(caller.mailbox(home), caller));
+        let before = held.remove(&(caller.mailbox(home), caller)).unwrap_or_default();
         let kept = |call: Untaken| {
             let words = call.words.iter().filter(|(_, sealed)| {
                 bytes += sealed.len() + size_of::<(harbor_calls::Name, Bytes)>();
@@ -76,7 +77,10 @@ impl Apps {
             // Copies, as the packet may be a slice of a large buffer.
             let words = words.map(|(name, sealed)| (*name, Bytes::copy_from_slice(sealed))).collect();
             let call = Untaken { words, ..call };
-            Kept { call, since: cx.now, next_question: cx.now + DARK_TIME, dark_since: None }
+            match before.iter().find(|kept| kept.call == call) {
+                Some(kept) => Kept { call, ..*kept },
+                None => Kept { call, since: cx.now, next_question: cx.now + DARK_TIME, dark_since: None },
+            }
         };
         let is_planned =
             |call: &Untaken| call.desk.home.index() < cx.routes.graph().plan().region.nodes.len();
