@@ -184,7 +184,8 @@ impl Ledger {
             end: 0,
         };
         let (mut timeline, mut backups) = (scenario.timeline()?, FxHashMap::default());
-        // By conversation, the check-ins that nothing may replace yet, and whether each calls for supplies.
+        // By conversation, the check-ins that nothing may replace yet, and whether that takes the sender's word.
+        // It does for a call for supplies, and for the word that ends one.
         let mut standing = FxHashMap::<_, Vec<(usize, bool)>>::default();
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             let at = micros(at);
@@ -198,11 +199,12 @@ impl Ledger {
                     let index = ledger.entries.len();
                     if let Body::CheckIn(new) = message.body {
                         let earlier = standing.entry((message.from, message.to)).or_default();
-                        for (old, _) in earlier.extract_if(.., |(_, is_need)| !*is_need || new.replaces_need)
+                        for (old, _) in
+                            earlier.extract_if(.., |(_, takes_word)| !*takes_word || new.replaces_need)
                         {
                             ledger.entries[old].replaceable = at;
                         }
-                        earlier.push((index, new.needs_supplies));
+                        earlier.push((index, new.needs_supplies || new.replaces_need));
                     }
                     ledger.entries.push(Entry::of_timeline(at, index, message));
                 }

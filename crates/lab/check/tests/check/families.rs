@@ -44,6 +44,16 @@ fn a_check_in_is_replaced_only_by_a_later_one_and_a_need_only_on_its_senders_wor
     replacing(safe, safe).without(What::Skipped(place(1))).breaks(Fault::MissingLate);
 }
 
+#[test]
+fn the_word_that_ends_a_need_is_replaced_only_by_the_same() {
+    let (safe, ending) = (CheckIn::default(), CheckIn { replaces_need: true, ..CheckIn::default() });
+    replacing(ending, CheckIn { people: 2, ..ending }).holds();
+    for bare in [safe, CheckIn { needs_supplies: true, ..safe }] {
+        replacing(ending, bare).breaks(Fault::ReplacedWithoutCause);
+        replacing(ending, bare).breaks(Fault::SkippedWithoutCause);
+    }
+}
+
 fn listed(resident: ResidentId, name: &str, members: &[ResidentId]) -> What {
     let (name, members) = (name.into(), members.into());
     What::Listed(Box::new(Listing { resident, group: 7, name, members, unaware: Vec::new() }))
