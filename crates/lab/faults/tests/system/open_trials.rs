@@ -8,24 +8,6 @@ fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
 }
 
 #[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_check_ins_keep_their_order_after_an_untold_restore() {
-    play_open("99002783");
-}
-
-#[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_a_trial_on_rnodes_keeps_its_order() {
-    play_open("99002077");
-}
-
-#[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_a_trial_on_meshcore_keeps_its_order() {
-    play_open("99003084");
-}
-
-#[test]
 #[should_panic(expected = "whose own list differs")]
 fn known_issue_the_lists_of_a_group_agree_after_a_trial() {
     play_open("99001463");

@@ -124,6 +124,11 @@ fn a_gap_is_overdue_on_time_behind_a_text_from_a_doubted_clock() {
     play_open("99001680");
 }
 
+#[test]
+fn replaced_check_ins_hide_no_restore_of_their_sender() {
+    ["99002783", "99002077", "99003084"].into_iter().for_each(play_open);
+}
+
 /// The restart loses half a second, and the next gateway's disk hangs.
 #[test]
 fn a_brief_restart_makes_no_text_overdue_early() {

@@ -31,6 +31,7 @@ mod spare_keys;
 mod time;
 mod trains;
 mod unread;
+mod withdrawing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -37,6 +37,7 @@ impl<S: Storage> Client<S> {
         let form = self.form_for(conversation, number, &message);
         let since_writing = self.since_writing(now, &message);
         let mut extras = self.extras_for(now, conversation, (number, &message), since_writing, &form);
+        extras.aside.withdrawn = self.tell_of_withdrawn(conversation, number, &message)?;
         let (naming, stamp) = (self.naming_of(&message), self.stamp_for(number, &message, &extras)?);
         let may_ratchet =
             message.sealed.is_none() && !matches!(form, Form::Introduction { from: Sender::Aliased, .. });
@@ -247,15 +248,14 @@ impl<S: Storage> Client<S> {
         since_writing: Duration,
         form: &Form,
     ) -> Extras {
-        let (sending, is_resealed) = (&mut conversation.sending, message.sealed.is_some());
+        let (sending, is_resealed) = (&conversation.sending, message.sealed.is_some());
         let oldest = || self.outbox.all_of(message.handle).find(|(_, it, _)| !it.is_expired);
         let aside = Aside {
             is_resealed,
             restored_at: sending.restored_at.filter(|&first| first <= number),
             settled: if sending.they_forgot { oldest().map_or(number, |(.., it)| it.number) - 1 } else { 0 },
-            cancelled: sending.tell_of_cancelled(number),
             former: self.former_names(message),
-            check: None,
+            ..Aside::default()
         };
         // A second envelope may prove to be a duplicate, whose news nobody reads.
         let mut extras =

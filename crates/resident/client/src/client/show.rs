@@ -11,7 +11,7 @@ use super::receive::{Incoming, Stop};
 use crate::expiry::{Expiry, TimeLeft};
 use crate::log::{Change, Come, Entry, Moment, When};
 use crate::state::Conversation;
-use crate::wire::{Aside, Check, Extras, Fingerprint, Form, Written};
+use crate::wire::{Aside, Check, Extras, Fingerprint, Form, Withdrawn, Written};
 use crate::{Body, Discard, Error, Event, Storage};
 
 /// What names an authentic message.
@@ -56,7 +56,7 @@ impl<S: Storage> Client<S> {
         let (from, entry) = (conversation.contact.card.key, *entry);
         let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
         self.remember(conversation, &message.fingerprints)?;
-        for change in self.enter(conversation, &message) {
+        for change in self.enter(conversation, &message, &extras.aside.withdrawn) {
             let Change::Shown(pos) = change else {
                 self.tell_of_line(conversation, incoming, &entry, change)?;
                 continue;
@@ -66,12 +66,11 @@ impl<S: Storage> Client<S> {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }
         }
-        for &cancelled in &extras.aside.cancelled {
+        for withdrawn in &extras.aside.withdrawn {
             let ended = Expiry::new(&self.readings(incoming.now), TimeLeft::exactly(Duration::ZERO));
-            let skipped = conversation.inbox.log.cancel(cancelled, (number, entry.mark), ended);
-            self.events
-                .staged
-                .extend(skipped.into_iter().map(|positions| Event::Skipped { from, positions }));
+            for change in conversation.inbox.log.withdraw(withdrawn, &entry, ended) {
+                self.tell_of_line(conversation, incoming, &entry, change)?;
+            }
         }
         if conversation.inbox.log.has_open_gaps() {
             self.looks.at_gaps(conversation.handle);
@@ -152,6 +151,7 @@ impl<S: Storage> Client<S> {
         &mut self,
         conversation: &mut Conversation,
         Message { entry, left, .. }: &Message,
+        withdrawn: &[Withdrawn],
     ) -> Vec<Change> {
         let log = &mut conversation.inbox.log;
         // A restored app says so in every conversation, which is no news to a new contact.
@@ -165,7 +165,7 @@ impl<S: Storage> Client<S> {
             entries.swap(0, index + 1);
             (entries[0].is_copy, entries[index + 1].is_copy) = (entry.is_copy, true);
         }
-        entries.iter().flat_map(|entry| log.insert(entry)).collect()
+        entries.iter().flat_map(|entry| log.insert_after(entry, withdrawn)).collect()
     }
 
     fn tell_of_line(
@@ -192,6 +192,7 @@ impl<S: Storage> Client<S> {
             Change::Divider(pos) => self.events.push(Event::Forked { from, pos }),
             Change::Above(positions, below) => self.events.push(Event::Above { from, positions, below }),
             Change::Vacant(positions) => self.events.push(Event::Vacant { from, positions }),
+            Change::Skipped(positions) => self.events.push(Event::Skipped { from, positions }),
             Change::Shown(_) => {}
         }
         Ok(())

@@ -12,6 +12,7 @@ mod runs;
 #[cfg(test)]
 mod tests;
 mod when;
+mod withdrawing;
 
 use std::ops::{Range, RangeInclusive};
 
@@ -22,7 +23,7 @@ pub use when::{Moment, When};
 
 use crate::Lateness;
 use crate::expiry::Expiry;
-use crate::wire::{Cancelled, Mark, Name};
+use crate::wire::{Mark, Name, Withdrawn};
 use placing::Spot;
 
 /// Far more than one resident writes to another in a lifetime. Of a longer gap, only the end is shown.
@@ -67,6 +68,8 @@ pub enum Change {
     Above(Range<u64>, Vec<Range<u64>>),
     /// The messages of this gap are elsewhere on the screen, or this divider parts nothing.
     Vacant(Range<u64>),
+    /// This gap is of replaced check-ins, and is hidden.
+    Skipped(Range<u64>),
 }
 
 impl Change {
@@ -125,6 +128,11 @@ impl Log {
     }
 
     pub fn insert(&mut self, entry: &Entry) -> Vec<Change> {
+        self.insert_after(entry, &[])
+    }
+
+    /// The message has these among its ancestors.
+    pub fn insert_after(&mut self, entry: &Entry, withdrawn: &[Withdrawn]) -> Vec<Change> {
         let (&Entry { number, mark, .. }, mut changes) = (entry, Vec::new());
         if let Some(index) = self.index_of(number, mark).filter(|_| entry.is_copy) {
             self.lines[index].note_copy(&entry.come);
@@ -134,10 +142,10 @@ impl Log {
         let name = entry.name.or_else(|| self.name_at(mark.minus(number)));
         let line = Line { name, ..Line::new(number..=number, Some(mark), What::Come(entry.come)) };
         let (top, is_sure) = (self.top(), !self.doubts_place_of(entry));
-        let mut spot = self.spot_for(&line, entry.is_copy);
+        let mut spot = self.spot_for(&line, entry.is_copy, withdrawn);
         if matches!(spot, Spot::Before(_)) && self.cut_gaps_around(number - 1) {
             // It may stand between the part of a gap that has its ancestors and the part that is of another life.
-            spot = self.spot_for(&line, entry.is_copy);
+            spot = self.spot_for(&line, entry.is_copy, withdrawn);
         }
         match spot {
             Spot::In(index) => self.fill(index, line, entry, &mut changes),
@@ -304,12 +312,21 @@ impl Log {
         let lacking = Vec::from_iter(orphans.map(|(_, line)| (line.first - 1, line.parent())));
         for index in (0..self.lines.len()).rev() {
             let gap = self.lines[index];
-            let goes_on =
-                self.lines.get(index + 1).is_some_and(|next| next.is_gap() && next.first == gap.last + 1);
-            if gap.is_gap() && !goes_on && !lacking.iter().any(|&(number, mark)| gap.may_hold(number, mark)) {
+            if gap.is_gap()
+                && !self.goes_on(index)
+                && !lacking.iter().any(|&(number, mark)| gap.may_hold(number, mark))
+            {
                 changes.extend(self.lines.remove(index).positions().map(Change::Vacant));
             }
         }
+    }
+
+    /// Whether this gap leads into another. Where their marks are known, another life may stand between the two.
+    fn goes_on(&self, index: usize) -> bool {
+        let (gap, below) = (&self.lines[index], &self.lines[index + 1..]);
+        let is_next = |it: &Line| it.is_gap() && it.first == gap.last + 1;
+        let is_parted = |[above, it]: &[Line; 2]| is_next(it) && it.is_even && !above.runs_on_into(it);
+        below.first().is_some_and(is_next) || gap.mark.is_some() && below.array_windows().any(is_parted)
     }
 
     /// Where one start runs through a gap, all of its marks are known, and no other message can take a place in it.
@@ -355,26 +372,6 @@ impl Log {
             let last = self.lines.drain(..=self.lines.len() - MOST_LINES).map(|line| line.last).max();
             self.lines.insert(0, Line::new(1..=last.unwrap_or(1), None, What::Gap(None)));
         }
-    }
-
-    /// The gaps of these messages expire by this time. `by` is the number and mark of the one that says so.
-    /// If they were replaced, they end with no report, and their positions are returned.
-    pub fn cancel(&mut self, cancelled: Cancelled, by: (u32, Mark), expiry: Expiry) -> Vec<Range<u64>> {
-        let (Cancelled { first, last, mark, is_replaced }, mut skipped) = (cancelled, Vec::new());
-        for index in (0..self.index_of(by.0, by.1).unwrap_or(0)).rev() {
-            let gap = &self.lines[index];
-            let is_among = gap.is_gap() && gap.first.max(first) <= gap.last.min(last);
-            if is_among && gap.mark_at(last).is_none_or(|held| held == mark) {
-                let index = self.cut(index, first..=last);
-                let gap = &mut self.lines[index];
-                if is_replaced && gap.expiry().is_some() {
-                    gap.what = What::Gap(None);
-                    skipped.extend(gap.positions());
-                }
-                gap.narrow(Some(expiry));
-            }
-        }
-        skipped
     }
 
     /// The positions of the gaps that these messages may stand in. The mark is the last one's.

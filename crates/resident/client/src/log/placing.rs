@@ -8,7 +8,7 @@
 //! Dates count only near a fork or a restore, so no clock can disturb a conversation that has had neither.
 
 use super::{Come, Entry, Line, Log, What};
-use crate::wire::Mark;
+use crate::wire::{Mark, Withdrawn};
 
 /// So many drafts may be dropped in one life and sent in another, and their marks still order the rest.
 pub(super) const NEAR: i32 = 16;
@@ -33,7 +33,9 @@ fn is_ancestor(a: &Line, b: &Line, is_forked: bool) -> bool {
         is_one_start && steps >= least && drift.abs() <= NEAR
     };
     b.mark.is_some_and(|later| leads_to(later, b.last, 1, b.name))
-        || b.parent().is_some_and(|parent| leads_to(parent, b.first - 1, 0, b.name_of_parent()))
+        || b.parent().is_some_and(|parent| {
+            a.parent() != Some(parent) && leads_to(parent, b.first - 1, 0, b.name_of_parent())
+        })
 }
 
 /// Whether only `a` had its number before the upgrade from version 4. The numbers of two series say nothing of that.
@@ -48,9 +50,10 @@ fn is_clearly_older(a: &Come, b: &Come) -> bool {
 }
 
 impl Log {
-    pub(super) fn spot_for(&self, new: &Line, is_copy: bool) -> Spot {
+    pub(super) fn spot_for(&self, new: &Line, is_copy: bool, withdrawn: &[Withdrawn]) -> Spot {
         let (lines, number, come) = (&self.lines, new.first, new.come().copied().unwrap_or_default());
-        let is_forked = self.is_near_fork(new);
+        let is_rival = |index: usize| withdrawn.iter().any(|it| self.is_rival_of(index, it));
+        let is_forked = self.is_near_fork(new) || (0..lines.len()).any(is_rival);
         let parent =
             come.parent.and_then(|mark| lines.iter().rposition(|it| it.mark_at(number - 1) == Some(mark)));
         // A gap may hold both the parent and the new line.
@@ -122,6 +125,7 @@ impl Log {
             // A gap that begins after a restore is of the same life as the message that it leads to.
             let is_of_its_life = |child: &&Come| !it.is_gap() || child.restored_at <= Some(it.first);
             (it.last + 1 < number && !it.is_divider() || it.may_hold(number - 1, come.parent))
+                && !is_rival(index)
                 && !child_of(index).filter(is_of_its_life).is_some_and(is_of_later_life)
         };
         let has_parent = parent.is_some_and(|it| lines[it].come().is_some());

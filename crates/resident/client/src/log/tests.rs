@@ -13,11 +13,13 @@ use crate::clock::Readings;
 use crate::expiry::TimeLeft;
 use crate::seal::Print;
 use crate::state::{Naming, Start};
-use crate::wire::{Check, Stamp};
+use crate::wire::{Cancelled, Check, Stamp};
 
 /// Write and send, write and wait, send the oldest draft, have it refused, restart, back up, restore unawares, and go
 /// back to the device that was left.
 const STEPS: &str = "TWFXSBRO";
+/// `C` sends a check-in, which replaces those directly before it.
+const STEPS_WITH_CHECK_INS: &str = "TCSBRO";
 const MOST_STEPS: usize = 7;
 const MOST_ARRIVALS: usize = 5;
 
@@ -31,6 +33,8 @@ struct App {
     drafts: VecDeque<(Naming, Text, i64)>,
     sent: Vec<(Mark, Text)>,
     clock_error: i64,
+    /// How many of the last that were sent are check-ins.
+    check_ins: usize,
 }
 
 #[derive(Clone, PartialEq)]
@@ -40,6 +44,7 @@ struct Sent {
     text: Text,
     date: i64,
     ancestors: Vec<Text>,
+    replaces: Option<Withdrawn>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,15 +60,24 @@ fn play(story: &str, seed: u64, dates: Dates, confirms: bool) -> Option<Vec<Sent
     let (mut rng, mut all) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
     let (mut app, mut backup, mut left) = (App::default(), None, None);
     for (now, step) in story.chars().enumerate() {
-        if "TW".contains(step) {
+        if "TCW".contains(step) {
             let naming =
                 app.start.get_or_insert_with(|| Start::new(rng.random())).name_draft(app.sent.len() as u32);
             app.drafts.push_back((naming, now, now as i64 + app.clock_error));
         }
-        for _ in 0..if step == 'T' { app.drafts.len() } else { usize::from(step == 'F') } {
+        for _ in 0..if "TC".contains(step) { app.drafts.len() } else { usize::from(step == 'F') } {
             let ((naming, text, date), number) = (app.drafts.pop_front()?, app.sent.len() as u32 + 1);
             let stamp = naming.stamp(number, app.sent.last().map(|&(mark, _)| mark), true);
+            let is_check_in = step == 'C' && app.drafts.is_empty();
+            let replaces =
+                app.sent.split_last().filter(|_| is_check_in && app.check_ins > 0).map(|(last, rest)| {
+                    let first = number - app.check_ins as u32;
+                    let run = Cancelled { first, last: number - 1, mark: last.0, is_replaced: true };
+                    Withdrawn::new(run, rest.iter().rev().map(|&(mark, _)| mark))
+                });
+            app.check_ins = if is_check_in { app.check_ins + 1 } else { 0 };
             let sent = Sent {
+                replaces,
                 number,
                 stamp,
                 text,
@@ -89,19 +103,19 @@ fn play(story: &str, seed: u64, dates: Dates, confirms: bool) -> Option<Vec<Sent
     Some(all)
 }
 
-fn stories() -> Vec<String> {
+fn stories(steps: &str) -> Vec<String> {
     let sent = |story: &String| play(story, 0, Dates::None, false).map(|sent| sent.len());
     let (mut all, mut longest) = (Vec::new(), vec![String::new()]);
     for _ in 0..MOST_STEPS {
         longest = longest
             .iter()
-            .flat_map(|story| STEPS.chars().map(move |step| format!("{story}{step}")))
+            .flat_map(|story| steps.chars().map(move |step| format!("{story}{step}")))
             .collect();
         let is_idle = |story: &String| {
             story == "S" || ["SS", "BB", "RS", "SR", "OO"].iter().any(|it| story.ends_with(it))
         };
         longest.retain(|story| !is_idle(story) && sent(story).is_some());
-        let is_whole = |story: &&String| story.contains('R') && story.ends_with(['T', 'F']);
+        let is_whole = |story: &&String| story.contains('R') && story.ends_with(['T', 'F', 'C']);
         all.extend(
             longest.iter().filter(is_whole).filter(|story| matches!(sent(story), Some(2..=6))).cloned(),
         );
@@ -113,6 +127,7 @@ fn stories() -> Vec<String> {
 enum Row {
     Text(Text),
     Gap,
+    Hidden,
     Divider,
 }
 
@@ -143,16 +158,25 @@ impl Reader {
             expiry: Some(Expiry::new(&Readings::true_at(at), TimeLeft::exactly(Duration::from_secs(3600)))),
         };
         self.fingerprints.push(fingerprint);
-        for change in self.log.insert(&entry) {
+        let mut changes = self.log.insert_after(&entry, sent.replaces.as_slice());
+        changes
+            .extend(sent.replaces.iter().flat_map(|it| self.log.withdraw(it, &entry, entry.expiry.unwrap())));
+        for change in changes {
             let row_at = |screen: &[(u64, Row)], pos| screen.iter().position(|&(it, _)| it == pos);
             match change {
                 Change::Shown(pos) => match row_at(&self.screen, pos) {
                     Some(row) => {
-                        assert_eq!(std::mem::replace(&mut self.screen[row].1, Row::Text(text)), Row::Gap)
+                        let old = std::mem::replace(&mut self.screen[row].1, Row::Text(text));
+                        assert!(matches!(old, Row::Gap | Row::Hidden));
                     }
                     None => self.screen.push((pos, Row::Text(text))),
                 },
                 Change::Gap(positions) => self.screen.extend(positions.map(|pos| (pos, Row::Gap))),
+                Change::Skipped(positions) => {
+                    for (_, row) in self.screen.iter_mut().filter(|(pos, _)| positions.contains(pos)) {
+                        assert_eq!(std::mem::replace(row, Row::Hidden), Row::Gap);
+                    }
+                }
                 Change::Divider(pos) => self.screen.push((pos, Row::Divider)),
                 Change::Above(positions, below) => {
                     let row = row_at(&self.screen, below[0].start).unwrap();
@@ -179,7 +203,13 @@ impl Reader {
         let has = |row| self.screen.iter().any(|&(_, it)| it == row);
         let row_of = |text: &Text| shown.iter().position(|it| it == text);
         let texts = BTreeSet::from_iter(got.iter().map(|sent| sent.text));
-        let lacks_any = got.iter().flat_map(|sent| &sent.ancestors).any(|text| !texts.contains(text));
+        let replaced = BTreeSet::from_iter(got.iter().flat_map(|sent| {
+            sent.replaces.iter().flat_map(|it| &sent.ancestors[it.run.first as usize - 1..])
+        }));
+        let lacks_any = got
+            .iter()
+            .flat_map(|sent| &sent.ancestors)
+            .any(|text| !texts.contains(text) && !replaced.contains(text));
         let has_fork = all.iter().any(|a| all.iter().any(|b| a.number == b.number && a.text != b.text));
         let (has_all, is_sorted) = (got.len() == all.len(), shown.is_sorted());
         let had_come = |text: &Text, before: usize| got[..before].iter().any(|sent| sent.text == *text);
@@ -228,8 +258,16 @@ impl Reader {
 
 #[test]
 fn in_every_short_story_each_text_is_shown_once_and_below_its_ancestors() {
-    let (stories, mut cases, mut faults) = (stories(), 0, BTreeMap::new());
-    assert_eq!(stories.len(), 5051);
+    play_every_story(STEPS, 5051);
+}
+
+#[test]
+fn in_no_short_story_do_replaced_check_ins_hide_a_fork_or_a_missing_text() {
+    play_every_story(STEPS_WITH_CHECK_INS, 5740);
+}
+
+fn play_every_story(steps: &str, count: usize) {
+    let (stories, mut cases, mut faults) = (stories(steps), 0, BTreeMap::new());
     for (dates, confirms) in
         [Dates::None, Dates::Right, Dates::Wrong].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
@@ -247,6 +285,7 @@ fn in_every_short_story_each_text_is_shown_once_and_below_its_ancestors() {
         }
     }
     assert!(faults.is_empty(), "in {cases} cases: {faults:#?}");
+    assert_eq!(stories.len(), count, "with {cases} cases");
 }
 
 /// Long enough for lines to be folded. Every message comes in the end, some of them much later.

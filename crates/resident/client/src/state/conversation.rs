@@ -214,16 +214,6 @@ impl Sending {
         self.cancelled.iter_mut().skip(Cancelled::MOST).for_each(|(_, told_in)| *told_in = None);
     }
 
-    /// What the message with this number says of those before it.
-    pub fn tell_of_cancelled(&mut self, number: u32) -> Vec<Cancelled> {
-        let is_new = number > self.count;
-        let tell = |(cancelled, told_in): &mut (Cancelled, Option<u32>)| {
-            *told_in = told_in.or(is_new.then_some(number));
-            (cancelled.first < number).then_some(*cancelled)
-        };
-        self.cancelled.iter_mut().take(Cancelled::MOST).filter_map(tell).collect()
-    }
-
     /// They have confirmed the message with this number, and so all that it said.
     pub fn note_confirmed(&mut self, number: u32) {
         (self.is_confirmed, self.doubts_handle, self.they_forgot) = (true, false, false);

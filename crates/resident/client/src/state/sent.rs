@@ -2,6 +2,7 @@
 //! a recipient's restore or our own has made it begin.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::{Records, Table};
 use crate::seal::Print;
@@ -24,6 +25,19 @@ impl<S: Storage> Records<S> {
 
     pub fn mark_sent(&self, handle: u32, number: u32) -> Result<Option<Mark>, Error> {
         Ok(self.sent(handle, number)?.map(|(mark, _)| mark))
+    }
+
+    /// From the last of these numbers, as far as each is known.
+    pub fn marks_going_back(&self, handle: u32, numbers: RangeInclusive<u32>) -> Result<Vec<Mark>, Error> {
+        let (mut marks, mut page) = (Vec::new(), Page::new());
+        for number in numbers.rev() {
+            if !page.contains_key(&number) {
+                page = self.get_or_default(Table::Sent, row_of(handle, number))?;
+            }
+            let Some(&(mark, _)) = page.get(&number) else { break };
+            marks.push(mark);
+        }
+        Ok(marks)
     }
 
     pub fn digest_up_to(&self, handle: u32, number: u32) -> Result<Option<Print>, Error> {

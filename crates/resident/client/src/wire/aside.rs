@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Check, Mark, encode, put, take};
+use super::{Check, Withdrawn, encode, take};
 use crate::Discard;
 use crate::seal::Print;
 
@@ -14,17 +14,17 @@ pub struct Aside {
     pub restored_at: Option<u32>,
     /// For a recipient who has gone back in time: no message up to this number will be sent again.
     pub settled: u32,
-    pub cancelled: Vec<Cancelled>,
+    pub withdrawn: Vec<Withdrawn>,
     pub former: Option<Former>,
     /// Unless it follows from the body and this envelope's key.
     pub check: Option<Check>,
 }
 
 impl Aside {
-    /// A byte says which fields follow, and in its top two bits how many runs were cancelled.
+    /// A byte says which fields follow, and in its top two bits how many runs were withdrawn.
     pub(super) fn put(&self, bytes: &mut Vec<u8>) {
         let start = bytes.len();
-        bytes.push(u8::from(self.is_resealed) | (self.cancelled.len() as u8) << 6);
+        bytes.push(u8::from(self.is_resealed) | (self.withdrawn.len() as u8) << 6);
         let mut field = |bit: u8, value: Option<Vec<u8>>| {
             bytes[start] |= u8::from(value.is_some()) << bit;
             bytes.extend(value.unwrap_or_default());
@@ -34,7 +34,7 @@ impl Aside {
         field(3, self.former.as_ref().map(encode));
         field(4, self.check.map(|it| encode(&it.print)));
         field(5, self.check.and_then(|it| it.ratchet).as_ref().map(encode));
-        self.cancelled.iter().for_each(|run| put(bytes, run));
+        bytes.extend(self.withdrawn.iter().flat_map(Withdrawn::encode));
     }
 
     /// An empty one is left out.
@@ -50,41 +50,10 @@ impl Aside {
             settled: if has(2) { take(bytes)? } else { 0 },
             former: has(3).then(|| take(bytes)).transpose()?,
             check: has(4).then(|| check(bytes)).transpose()?,
-            cancelled: (0..flags >> 6).map(|_| take(bytes)).collect::<Result<_, _>>()?,
+            withdrawn: (0..flags >> 6).map(|_| Withdrawn::take(bytes)).collect::<Result<_, _>>()?,
         };
         Some(aside).filter(|it| *it != Self::default()).ok_or(Discard::Malformed)
     }
-}
-
-/// Consecutive messages that their sender has taken back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(u32, u32, u16)", into = "(u32, u32, u16)")]
-pub struct Cancelled {
-    pub first: u32,
-    pub last: u32,
-    /// The last one's.
-    pub mark: Mark,
-    /// They were check-ins, and a later one stands for them. This is the bit above the mark's.
-    pub is_replaced: bool,
-}
-
-const IS_REPLACED: u16 = 1 << harbor_bundle::cover::Stamp::MARK_BITS;
-
-impl From<(u32, u32, u16)> for Cancelled {
-    fn from((first, last, bits): (u32, u32, u16)) -> Self {
-        Self { first, last, mark: Mark(bits & !IS_REPLACED), is_replaced: bits & IS_REPLACED != 0 }
-    }
-}
-
-impl From<Cancelled> for (u32, u32, u16) {
-    fn from(Cancelled { first, last, mark, is_replaced }: Cancelled) -> Self {
-        (first, last, mark.0 | if is_replaced { IS_REPLACED } else { 0 })
-    }
-}
-
-impl Cancelled {
-    /// As many as always fit beside the largest body.
-    pub const MOST: usize = 3;
 }
 
 /// How a message that was written under version 4 or earlier is known in an envelope of that version.

@@ -11,6 +11,7 @@ mod place;
 mod return_address;
 mod stamp;
 mod train;
+mod withdrawn;
 mod written;
 
 use std::fmt::Debug;
@@ -18,7 +19,7 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use aside::{Aside, Cancelled, Former};
+pub use aside::{Aside, Former};
 pub use call::{
     CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Remark, Reply, Retold, ToCaller, ToDispatcher,
     decode, encode, words_of,
@@ -31,6 +32,7 @@ pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;
 pub use stamp::{Check, Fingerprint, Mark, Name, Parent, Stamp};
 pub use train::{Car, MOST_CARS};
+pub use withdrawn::{Cancelled, Withdrawn};
 pub use written::Written;
 
 use crate::{Discard, Stats};
@@ -60,6 +62,7 @@ pub fn check_parsers(bytes: &[u8]) {
     }
     check(bytes, Header::take, Header::encode);
     check(bytes, Stamp::take, Stamp::encode);
+    check(bytes, Withdrawn::take, Withdrawn::encode);
     check(bytes, Place::take_all, encode);
     check(bytes, ReturnAddress::take, ReturnAddress::encode);
     for flags in 0..Extras::FLAGS_END {

@@ -1,6 +1,7 @@
 //! Check-ins, and the other parts that a body may have.
 
 use harbor_bundle::Class;
+use harbor_bundle::app::Outlook;
 use harbor_client::{Body, CheckIn, Draft, Event, MessageId, Part, Position};
 
 use crate::world::{A, B, BUSY, World, secs};
@@ -111,4 +112,71 @@ fn a_saved_one_stays_until_the_next_is_saved() {
     world.saves = true;
     world.restart(A);
     assert_eq!((world.fate(A, first).len(), world.kept.len()), (2, 1));
+}
+
+/// Each of these check-ins is in a start of its own, and only the last one's envelope is left.
+fn replace_twice(world: &mut World) -> Vec<crate::world::Parcel> {
+    for words in ["one", "two", "old"] {
+        world.restart(A);
+        world.take_air();
+        check_in(world, SAFE, words);
+    }
+    world.take_air()
+}
+
+#[test]
+fn a_copy_of_an_app_takes_no_hidden_place_of_a_replaced_check_in() {
+    for (outlook, is_old_first) in [BUSY, Outlook::Fast].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut world = World::friends();
+        world.outlook = outlook;
+        world.send(A, B, "shared");
+        world.calm(1);
+        let backup = world.backup(A);
+        let old = replace_twice(&mut world);
+        world.restore(A, backup, false);
+        world.wait(secs(3600));
+        world.take_air();
+        check_in(&mut world, NEED, "new");
+        let new = world.take_air();
+        for parcel in if is_old_first { [old, new] } else { [new, old] }.concat() {
+            world.hand(B, &parcel);
+        }
+        assert_eq!(world.screen(B, A), ["shared", "old", "new"]);
+        assert_eq!(world.dividers(B), 1);
+    }
+}
+
+#[test]
+fn replaced_check_ins_hide_no_gap_of_another_copy() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    let old = replace_twice(&mut world);
+    world.restore(A, backup, false);
+    world.wait(secs(60));
+    world.send(A, B, "lost");
+    world.take_air();
+    world.send(A, B, "new");
+    world.flush();
+    old.iter().for_each(|parcel| _ = world.hand(B, parcel));
+    assert_eq!(world.screen(B, A), ["old", "?", "new"]);
+}
+
+#[test]
+fn check_ins_of_very_many_starts_lengthen_no_emergency_and_fit_beside_any_body() {
+    let mut world = World::friends();
+    for _ in 0..130 {
+        world.restart(A);
+        world.take_air();
+        check_in(&mut world, SAFE, "last");
+    }
+    let last = world.take_air().pop().unwrap();
+    world.send_as(A, B, Class::Emergency, "help", Draft::DEFAULT_LIFETIME);
+    assert!(world.take_one().overhead("help") < 40);
+    let largest = Body::without_model(Class::Normal, &vec![b'x'; Class::Normal.largest_body_bytes() - 1]);
+    world.write_body(A, B, largest, Draft::DEFAULT_LIFETIME);
+    world.pump(A);
+    assert!(world.take_one().envelope.is_within_limits());
+    world.hand(B, &last);
+    assert_eq!(world.screen(B, A), ["?", "?", "last"]);
 }
