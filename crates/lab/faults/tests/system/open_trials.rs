@@ -8,6 +8,11 @@ fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
 }
 
 #[test]
+fn an_emergency_finds_an_evacuee_whose_county_had_only_the_node_that_died() {
+    play_open("101100607");
+}
+
+#[test]
 #[should_panic(expected = "whose own list differs")]
 fn known_issue_the_lists_of_a_group_agree_after_a_trial() {
     play_open("99001463");
