@@ -40,7 +40,27 @@ His words got through all the same: a name that he gave the group or a newcomer 
 | Let his upkeep through the block, with receipts | Its positions would open gaps for all that was discarded, and its receipts would show him the block |
 | Discard the message but hear its word, and mark each name with its author | Built. It costs 4 bytes a name |
 
-Her app answers his probes, as it already sent him its own, so he can tell that it is running. The random trials below are also played with one app that has blocked two others.
+As first built (f02c9fb4), her app also answered his probes and pulls, so he could tell whenever it was running. That bought a fix with secrecy, and was not needed: to take a removal, she need say nothing.
+Now his word changes her list and makes her app send nothing, to him or to anyone who might pass it on. He gets only her own changes, which is less than before that commit, when he got her probes too.
+
+The price is repair. These are 3,000 of the random trials below, in which one of six apps has blocked two others.
+
+| design | two with no block between them differ, with no further post | the same, once each has posted | only she and someone blocked differ, after those posts | any differ after the block ends |
+| --- | --- | --- | --- | --- |
+| She is silent | 22 | 0 | 23 | 0 |
+| And whoever hears a change that crossed his own probes those whom he added. Built | 8 | 0 | 23 | 0 |
+
+That rule raises the cost of two crossing additions in a group of 32 from 165 messages to 196. A first try forgot those who had written during the block and were not on her list, and some lists then differed for good.
+
+No design closes the third column. Suppose that she learns of a change from a member who then goes for good, and that nobody else who knows of it lists him. If her app is off from then on, his list never gets that change.
+So if it does get it, he knows that her app ran. We choose secrecy: his list waits for the block's end, and she sends him no posts in any case.
+The first column could be narrowed by sending the whole list with each probe, as she could take that in silence. That is the cost which probes exist to avoid, and it was not built. Until a post shows the difference, such a member is one who has yet to hear of a change.
+
+A changed app can still tell only her of a change, and see whether it comes back after her next post. That follows from taking his word at all. It tells him less than a receipt does, which any new key can get from her.
+
+## Nothing gives up
+
+[Two fault trials](bugs/group-lists-apart.md) ended with different lists. An app now repeats its word for as long as it fails, which costs one probe in each lifetime for a member who is gone.
 
 ## What random trials found
 

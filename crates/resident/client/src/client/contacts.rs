@@ -41,6 +41,9 @@ impl<S: Storage> Client<S> {
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
         if (was == Trust::Blocked) != (trust == Trust::Blocked) {
             self.time_block(now, handle, was == Trust::Blocked)?;
+            if was == Trust::Blocked {
+                self.unblock_in_groups(now, *key);
+            }
         }
         self.edit_contact(key, |contact| contact.trust = trust)
     }

@@ -111,7 +111,7 @@ impl<S: Storage> Client<S> {
             }
             (Phase::Attached(_), ToApp::Admitted { request }) => self.handle_admitted(now, request)?,
             (Phase::Attached(_), ToApp::Refused { request, refusal }) => {
-                self.handle_refused(request, refusal)
+                self.handle_refused(now, request, refusal)?
             }
             (Phase::Attached(_), ToApp::Saved(bundle)) => {
                 self.handle_saved(now, bundle)?;

@@ -10,7 +10,7 @@ use crate::expiry::{Expiry, TimeLeft};
 use crate::seal::Recipe;
 use crate::state::{Conversation, Outgoing, Sealing, Table};
 use crate::wire::Cancelled;
-use crate::{Body, Draft, Error, Event, Lateness, MessageId, Storage};
+use crate::{Body, Draft, Error, Event, InGroup, Lateness, MessageId, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
 const EXPIRED_REACH: u32 = 4096;
@@ -75,12 +75,24 @@ impl<S: Storage> Client<S> {
         });
     }
 
-    pub(super) fn handle_refused(&mut self, serial: u64, refusal: Refusal) {
-        if let Some(Outgoing { id, sealed: None, .. }) = self.outbox.get(serial) {
-            self.outbox.remove(&mut self.records, serial);
-            self.events.push(Event::Refused { id, refusal });
-            self.events.staged.extend((serial < self.first_serial).then_some(Event::MayHaveGone { id }));
+    pub(super) fn handle_refused(
+        &mut self,
+        now: Instant,
+        serial: u64,
+        refusal: Refusal,
+    ) -> Result<(), Error> {
+        let Some(Outgoing { id, sealed: None, .. }) = self.outbox.get(serial) else { return Ok(()) };
+        // A refusal lets a person choose again, and no person wrote this. It waits for room as any sealed message does.
+        if matches!(refusal, Refusal::Quota { .. })
+            && id >= MessageId::FIRST_OF_GROUPS
+            && let Some(InGroup::Upkeep(_)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
+        {
+            return self.handle_admitted(now, serial);
         }
+        self.outbox.remove(&mut self.records, serial);
+        self.events.push(Event::Refused { id, refusal });
+        self.events.staged.extend((serial < self.first_serial).then_some(Event::MayHaveGone { id }));
+        Ok(())
     }
 
     pub(super) fn handle_admitted(&mut self, now: Instant, serial: u64) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbor_bundle::Class;
+use harbor_bundle::app::Refusal;
 use harbor_client::{
     Body, Draft, Error, Event, Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup,
     MOST_MEMBERS, Member, MessageId, Part, Post, Trust,
@@ -50,9 +51,13 @@ impl World {
     }
 
     fn block(&mut self, who: usize, other: usize) -> Result<(), Error> {
+        self.trust(who, other, Trust::Blocked)
+    }
+
+    fn trust(&mut self, who: usize, other: usize, trust: Trust) -> Result<(), Error> {
         let card = self.card(other);
         self.apps[who].add_contact(card, "")?;
-        self.apps[who].set_trust(self.now, &card.key, Trust::Blocked)
+        self.apps[who].set_trust(self.now, &card.key, trust)
     }
 
     /// Every name that the app has ever given the group, or this member.
@@ -109,6 +114,22 @@ impl World {
         for who in 0..self.apps.len() {
             assert_eq!(self.listed(who), if members.contains(&who) { members } else { &[] }, "at {who}");
         }
+    }
+
+    /// Each member, with each whom she lists and is wrong about. A's name for the group may be left out of that.
+    fn pairs_apart(&self, hides_names: bool) -> Vec<(usize, usize)> {
+        let pairs =
+            (0..self.apps.len()).flat_map(|who| self.listed(who).into_iter().map(move |it| (who, it)));
+        let is_wrong = |&(who, other): &(usize, usize)| {
+            let ours = self.family(who).expect("she lists someone");
+            if ours.unaware.contains(&self.card(other).key) {
+                return self.listed(other).contains(&who);
+            }
+            let may_hide_name = hides_names && [who, other].contains(&A);
+            self.listed(other) != self.listed(who)
+                || !may_hide_name && self.family(other).is_some_and(|it| it.name != ours.name)
+        };
+        pairs.filter(is_wrong).collect()
     }
 
     /// What a dishonest app could send: a change that gives someone any turn.
@@ -245,6 +266,49 @@ fn lists_agree_after_a_partition_that_outlasts_every_message() -> Result<(), Err
 }
 
 #[test]
+fn a_change_is_told_however_often_it_has_failed() -> Result<(), Error> {
+    let mut world = World::with_group(3, 3);
+    world.refusal = Some(Refusal::Overload { retry_after: secs(300) });
+    world.edit(A, &[], &[C])?;
+    world.wait(Draft::DEFAULT_LIFETIME);
+    assert_eq!(world.listed(B), [A, B, C]);
+    world.refusal = None;
+    world.calm(35);
+    world.assert_members(&[A, B]);
+    Ok(())
+}
+
+#[test]
+fn a_full_node_refuses_a_post_and_no_word_about_the_list() -> Result<(), Error> {
+    let mut world = World::with_group(3, 3);
+    world.refusal = Some(Refusal::Quota { retry_after: secs(300) });
+    world.edit(A, &[], &[C])?;
+    world.post(A, "Is there room?")?;
+    world.calm(1);
+    world.assert_members(&[A, B]);
+    assert_eq!(world.posts(B), []);
+    Ok(())
+}
+
+#[test]
+fn a_late_invitation_brings_back_a_group_that_all_the_others_have_forgotten() -> Result<(), Error> {
+    let mut world = World::strangers(3);
+    let backups = [A, B].map(|who| (who, world.backup(who)));
+    let edit = world.edit_of(&[B, C], &[]);
+    world.apps[A].make_group(world.now, FAMILY, "Ana", edit)?;
+    world.pump(A);
+    let (late, early) = world.take_air().into_iter().partition(|it| world.recipient(it) == C);
+    world.air = early;
+    world.flush();
+    backups.into_iter().for_each(|(who, backup)| world.restore(who, backup, false));
+    world.wait(secs(4 * 3600));
+    world.air.extend::<Vec<_>>(late);
+    world.calm(10);
+    world.assert_members(&[A, B, C]);
+    Ok(())
+}
+
+#[test]
 fn a_restored_app_doubts_its_list_until_a_member_has_put_it_right() -> Result<(), Error> {
     for removed in [&[][..], &[C], &[B]] {
         let mut world = World::with_group(3, 3);
@@ -296,6 +360,43 @@ fn a_blocked_member_changes_the_list_and_shows_no_words() -> Result<(), Error> {
 }
 
 #[test]
+fn nothing_that_a_blocked_member_says_makes_her_app_send_anything() -> Result<(), Error> {
+    let mut world = World::with_group(4, 4);
+    world.calm(5);
+    world.block(A, B)?;
+    world.claim(B, A, (C, 2));
+    // A post, a probe, a query, a pull of everything, a denial, an absence and a warning, all with another digest.
+    let words: [&[u8]; 7] = [&[0], &[3], &[4], &[5, 0, 0, 0, 0, 0, 0, 0, 0], &[7, 0], &[8, 0], &[9]];
+    for (id, word) in (100..).map(MessageId).zip(words) {
+        let body = Body::wordless().with(Part::Group([&FAMILY.0[..], &[0; 3], word].concat()));
+        assert!(body.in_group().is_some());
+        let draft = Draft { id, to: world.card(A), body, lifetime: Draft::DEFAULT_LIFETIME };
+        world.apps[B].send(world.now, draft)?;
+        world.pump(B);
+    }
+    world.take_air().iter().for_each(|parcel| _ = world.hand(A, parcel));
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert_eq!(world.listed(A), [A, B, D]);
+    assert!(world.air.iter().all(|parcel| parcel.sender != Some(A)));
+    Ok(())
+}
+
+#[test]
+fn what_a_block_kept_apart_agrees_when_it_ends() -> Result<(), Error> {
+    let mut world = World::with_group(2, 2);
+    world.block(A, B)?;
+    world.rename(A, "Kin")?;
+    world.wait(Draft::DEFAULT_LIFETIME * 2 + secs(3600));
+    world.take_air();
+    world.calm(5);
+    assert_eq!(world.family(B).unwrap().name, "Family");
+    world.trust(A, B, Trust::Accepted)?;
+    world.calm(2);
+    assert_eq!(world.family(B).unwrap().name, "Kin");
+    Ok(())
+}
+
+#[test]
 fn a_blocked_member_can_remove_her_and_cannot_bring_her_back() -> Result<(), Error> {
     let mut world = World::with_group(2, 2);
     world.block(A, B)?;
@@ -322,7 +423,7 @@ fn names_that_someone_blocked_wrote_are_not_shown_at_second_hand() -> Result<(),
     Ok(())
 }
 
-/// Nobody writes after the changes, so only the apps' own words can bring the lists together.
+/// With no block, nobody writes after the changes, so only the apps' own words can bring the lists together.
 #[test]
 fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
     const APPS: usize = 6;
@@ -361,17 +462,16 @@ fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
         }
         world.air.shuffle(rng);
         world.calm(30);
-        for (who, ours) in (0..APPS).filter_map(|who| Some((who, world.family(who)?))) {
-            for other in world.listed(who) {
-                if ours.unaware.contains(&world.card(other).key) {
-                    assert!(!world.listed(other).contains(&who), "seed {seed}: {other} lists {who}");
-                } else {
-                    assert_eq!(world.listed(other), world.listed(who), "seed {seed}: {other} and {who}");
-                    let may_hide_name = has_block && [who, other].contains(&A);
-                    assert!(may_hide_name || world.family(other).unwrap().name == ours.name, "seed {seed}");
-                }
-            }
+        if has_block {
+            // Nothing is repaired across a block, so the rest may need a post to see that they differ.
+            (0..APPS).for_each(|who| _ = world.post(who, "ok"));
+            world.calm(30);
+            let is_blocked = |pair: &_| matches!(pair, (A, B | D) | (B | D, A));
+            assert!(world.pairs_apart(true).iter().all(is_blocked), "seed {seed}");
+            [B, D].into_iter().for_each(|other| world.trust(A, other, Trust::Accepted).unwrap());
+            world.calm(30);
         }
+        assert_eq!(world.pairs_apart(has_block), [], "seed {seed}");
         let sent = world.messages_sent();
         world.calm(30);
         assert_eq!(world.messages_sent(), sent, "seed {seed}: they never fall silent");

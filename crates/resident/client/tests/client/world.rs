@@ -86,6 +86,8 @@ pub struct World {
     pub attaches: Vec<Attach>,
     pub outlook: Outlook,
     pub refuses_bulk: bool,
+    /// The node refuses every new message with this.
+    pub refusal: Option<Refusal>,
     pub saves: bool,
     /// What each app has left with the node.
     pub deposits: BTreeMap<usize, Vec<Bytes>>,
@@ -155,6 +157,7 @@ impl World {
             forgone: Vec::new(),
             outlook: Outlook::Fast,
             refuses_bulk: false,
+            refusal: None,
             saves: true,
             deposits: BTreeMap::new(),
             plan: None,
@@ -259,6 +262,9 @@ impl World {
             }
             ToNode::Admit { request, class: Class::Bulk, .. } if self.refuses_bulk => {
                 return Some(ToApp::Refused { request, refusal: Refusal::Overload { retry_after: secs(9) } });
+            }
+            ToNode::Admit { request, .. } if let Some(refusal) = self.refusal => {
+                return Some(ToApp::Refused { request, refusal });
             }
             ToNode::Admit { request, .. } => return Some(ToApp::Admitted { request }),
             ToNode::Submit(submit) => {

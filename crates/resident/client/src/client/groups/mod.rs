@@ -116,8 +116,11 @@ impl<S: Storage> Client<S> {
         let mut news = Vec::new();
         for index in 0..self.events.staged.len() {
             match self.events.staged[index] {
-                Event::Shown { from, pos, ref body, .. } if let Some(said) = Said::of(body) => news
-                    .extend(self.hear_of_group(now, from, Some(pos), said)?.map(|event| (index + 1, event))),
+                Event::Shown { from, pos, age, ref body, .. } if let Some(said) = Said::of(body) => news
+                    .extend(
+                        self.hear_of_group(now, from, Some((pos, age)), said)?
+                            .map(|event| (index + 1, event)),
+                    ),
                 Event::Restored { contact } | Event::Forked { from: contact, .. } => {
                     self.note_in_groups(|replica| replica.note_restore_of(now, contact))
                 }
@@ -141,11 +144,21 @@ impl<S: Storage> Client<S> {
         let is_due = |replica: &Replica| replica.due.is_some_and(|at| at <= now) && self.may_keep_up();
         for id in self.groups.those(is_due) {
             self.with_group(id, |client, replica| {
-                let words = replica.settle(now, me);
-                words.into_iter().try_for_each(|(to, word)| client.say(now, (id, replica), to, word))
+                for (to, word) in replica.settle(now, me) {
+                    // Someone who is blocked hears only of what the resident herself does to the list.
+                    if client.trust_of(&to)? != Trust::Blocked {
+                        client.say(now, (id, replica), to, word)?;
+                    }
+                }
+                Ok(())
             })?;
         }
         Ok(())
+    }
+
+    pub(super) fn unblock_in_groups(&mut self, now: Instant, key: ResidentKey) {
+        let me = self.card().key;
+        self.note_in_groups(|replica| replica.note_unblocking(now, [me, key]));
     }
 
     /// Stores each group for which `note` returns true.
@@ -157,11 +170,12 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// `shown` has the word's position and age, unless a block has discarded it.
     fn hear_of_group(
         &mut self,
         now: Instant,
         from: ResidentKey,
-        pos: Option<u64>,
+        shown: Option<(u64, Duration)>,
         mut said: Said,
     ) -> Result<Option<Event>, Error> {
         let (me, id) = (self.card().key, said.group);
@@ -182,7 +196,10 @@ impl<S: Storage> Client<S> {
             let before = replica.view(id, &me);
             let (title, hides_title) =
                 (replica.list.title.clone(), client.hide_blocked_names(&replica.list, from, &mut said)?);
-            let mut heard = replica.hear(now, [me, from], pos, said);
+            let mut heard = match shown {
+                Some(shown) => replica.hear(now, [me, from], shown, said),
+                None => replica.overhear([me, from], &said.word),
+            };
             if replica.list.title != title && !hides_title {
                 replica.name.clone_from(&replica.list.title.text);
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use harbor_bundle::{Instant, ResidentKey};
 use serde::{Deserialize, Serialize};
 
-use super::list::{Digest, Entry, List, MOST_ENTRIES, Piece, Summary, is_in};
+use super::list::{Digest, Entry, List, MOST_ENTRIES, Piece, Summary, is_in, start_of};
 use super::word::{Said, Word};
 use crate::{Group, GroupChange, GroupId, MOST_MEMBERS, MessageId};
 
@@ -20,8 +20,8 @@ const SETTLE: Duration = Duration::from_secs(5);
 const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 /// Someone who still writes with another list this long after we told them of ours is told again.
 const RETELL: Duration = Duration::from_secs(3600);
-/// After so many of our words in a row have expired or been refused, a member is left until they write.
-const MOST_FAILURES: u32 = 16;
+/// A change this old may be a node's repeat of one that its author has forgotten, so the author is probed.
+const STALE: Duration = Duration::from_secs(3600);
 /// A removed member can make us probe those whom they claim to have removed only so often.
 const MOST_DISPUTES: u32 = 16;
 
@@ -108,36 +108,45 @@ impl Replica {
         }
     }
 
-    /// `pos` is the word's place among its sender's messages. One that a block has discarded has none.
+    /// Takes the word of someone who is blocked. Nothing is said to anyone for it, as that would show that the app runs.
+    pub fn overhear(&mut self, [me, from]: [ResidentKey; 2], word: &Word) -> Heard {
+        let are_members = self.list.has(&me) && self.list.has(&from);
+        let changes = if are_members { self.take(word, [me, from]) } else { Vec::new() };
+        // So that they get a reply when the block ends.
+        if self.has_room_for(&from) {
+            self.peers.entry(from).or_default();
+        }
+        Heard { changes, is_first_hand: word.is_first_hand(), replies: Vec::new() }
+    }
+
+    /// `pos` is the word's place among its sender's messages.
     pub fn hear(
         &mut self,
         now: Instant,
         [me, from]: [ResidentKey; 2],
-        pos: Option<u64>,
+        (pos, age): (u64, Duration),
         said: Said,
     ) -> Heard {
         let Said { digest, word, .. } = said;
         let (was_in, before) = (self.list.has(&me), self.list.digest());
-        let is_first_hand = matches!(word, Word::Change(_) | Word::Invitation { .. });
+        let is_first_hand = word.is_first_hand();
         let mut heard = Heard { is_first_hand, ..Heard::default() };
         let is_among_members = was_in && self.list.has(&from);
         heard.changes = match is_among_members {
             true => self.take(&word, [me, from]),
             false => self.take_invitation(&word, [me, from]),
         };
-        let is_known = self.peers.contains_key(&from) || self.list.entries.contains_key(&from);
-        if !is_known && self.peers.len() >= MOST_ENTRIES + MOST_MEMBERS {
+        if !self.has_room_for(&from) {
             return heard;
         }
 
         let (ours, list) = (self.list.digest(), &self.list);
         let peer = self.peers.entry(from).or_default();
-        let latest = peer.heard.map(|(latest, _)| latest);
-        if pos.is_none() || latest < pos {
-            let pos = pos.or(latest).unwrap_or(0);
+        if peer.heard.is_none_or(|(latest, _)| latest < pos) {
             (peer.heard, peer.is_unaware) = (Some((pos, digest)), matches!(word, Word::Unlisted(_)));
         }
         peer.failures = 0;
+        peer.owed.reply |= is_first_hand && age >= STALE;
         let is_a_persons = is_first_hand || word == Word::Post;
         // Whoever invites us has heeded nothing that we said before.
         let is_invited = matches!(word, Word::Invitation { .. });
@@ -167,8 +176,14 @@ impl Replica {
         // If one member doesn't list us, others may not.
         let is_unlisted = are_members && matches!(word, Word::Unlisted(_) | Word::Warning);
         let is_orphaned = self.sponsor.take_if(|key| !self.list.has(key)).is_some();
-        if was_in && (ours != before && !is_common || is_disputed || is_unlisted || is_orphaned) {
+        let is_second_hand = ours != before && (if was_in { !is_common } else { !is_first_hand });
+        if is_second_hand || was_in && (is_disputed || is_unlisted || is_orphaned) {
             self.owe_news(Vec::from_iter(self.list.members().filter(|key| *key != me)));
+        }
+        // Its author may know nothing of those whom we added, and won't tell them if she has blocked us.
+        if is_first_hand && are_members && digest != ours {
+            let is_ours = |key: &ResidentKey| *key != me && self.list.entries[key].by == start_of(&me);
+            self.owe_news(Vec::from_iter(self.list.members().filter(is_ours)));
         }
         if let (Word::Change(piece), true) = (&word, was_in && is_disputed) {
             self.probe_subjects([me, from], piece);
@@ -188,6 +203,14 @@ impl Replica {
         }
         self.review_denials(now, me);
         heard
+    }
+
+    fn knows(&self, key: &ResidentKey) -> bool {
+        self.peers.contains_key(key) || self.list.entries.contains_key(key)
+    }
+
+    fn has_room_for(&self, key: &ResidentKey) -> bool {
+        self.knows(key) || self.peers.len() < MOST_ENTRIES + MOST_MEMBERS
     }
 
     /// Call after any change. A denial is taken back, and while some member denies us, each other is told so once.
@@ -278,6 +301,19 @@ impl Replica {
         self.list.entries.contains_key(&key)
     }
 
+    /// Makes up for all that went unsaid. False if they have nothing to do with the group.
+    pub fn note_unblocking(&mut self, now: Instant, [me, key]: [ResidentKey; 2]) -> bool {
+        if self.knows(&key) {
+            let peer = self.peers.entry(key).or_default();
+            (peer.heard, peer.told, peer.owed.reply) = (None, None, true);
+            if self.list.has(&me) {
+                self.owe_news(Vec::from_iter(self.list.members().filter(|key| *key != me)));
+            }
+            self.wake_by(now + SETTLE);
+        }
+        self.knows(&key)
+    }
+
     pub fn note_sent(&mut self, to: ResidentKey, id: MessageId) {
         self.peers.entry(to).or_default().last = Some(id);
     }
@@ -294,8 +330,8 @@ impl Replica {
     /// False unless this was our latest word to someone. A later one has a digest, which shows what they lack.
     pub fn note_failure(&mut self, now: Instant, id: MessageId) -> bool {
         let Some(peer) = self.peers.values_mut().find(|peer| peer.last == Some(id)) else { return false };
-        (peer.last, peer.told, peer.failures) = (None, None, peer.failures + 1);
-        peer.owed.reply |= peer.failures <= MOST_FAILURES;
+        (peer.last, peer.told, peer.failures) = (None, None, peer.failures.saturating_add(1));
+        peer.owed.reply = true;
         let wait = wait_after(peer.failures);
         self.wake_by(now + wait);
         true

@@ -43,6 +43,13 @@ pub enum Word {
     Warning,
 }
 
+impl Word {
+    /// Its sender has made the changes that it brings.
+    pub fn is_first_hand(&self) -> bool {
+        matches!(self, Self::Change(_) | Self::Invitation { .. })
+    }
+}
+
 impl Said {
     pub fn of(body: &Body) -> Option<Self> {
         body.parts().ok()?.into_iter().find_map(|part| match part {
