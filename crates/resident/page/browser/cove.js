@@ -15,6 +15,13 @@ export class Cove extends Programs {
   plan = join(this.folder, "cove/region.plan");
   /** @type {import("node:child_process").ChildProcess[]} */
   #nodes = [];
+  #settings;
+
+  /** @param {string} settings Lines for the top of the region's file */
+  constructor(settings = "") {
+    super();
+    this.#settings = settings;
+  }
 
   /** @param {string[]} alerters */
   async setUp(...alerters) {
@@ -26,7 +33,10 @@ export class Cove extends Programs {
       return `{ name = "${name}", kind = "gateway", storage_mib = 256, latitude = ${latitude}, longitude = ${longitude}, ${addresses} }`;
     });
     const cable = `[[link]]\nname = "cable"\na = "quay"\nb = "hill"\ncarrier = "fiber"\nrate_bps = 100000000\n`;
-    writeFileSync(join(this.folder, "cove.toml"), `name = "cove"\nnode = [${nodes.join(", ")}]\n${cable}`);
+    writeFileSync(
+      join(this.folder, "cove.toml"),
+      `name = "cove"\n${this.#settings}\nnode = [${nodes.join(", ")}]\n${cable}`,
+    );
     this.run("region", "keys", "cove.toml", "cove");
     this.sign();
     for (const name of DISPATCHERS) this.run("region", "desk", "cove.toml", name, this.settle(name, "hill"));

@@ -1,11 +1,11 @@
 // What a clock says of a message is a label on the page.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Cove } from "./cove.js";
+import { fakeClocks } from "./programs.js";
 import { PHONE, Screen, launch } from "./screen.js";
 import { stepper } from "./story.js";
 
@@ -42,8 +42,7 @@ test("clocks only label", { timeout: 900_000 }, async (context) => {
   await step("an app that opens days later with no gateway says whose clock calls a text overdue", async () => {
     cove.script("Ben", "send", "--to", "Cy", "Are you there?");
     await cove.stopNodes();
-    const LD_PRELOAD = String(execFileSync("faketime", ["-m", "-f", "+0", "printenv", "LD_PRELOAD"])).trim();
-    Object.assign(process.env, { LD_PRELOAD, FAKETIME: "+4d", FAKETIME_DONT_FAKE_MONOTONIC: "1" });
+    fakeClocks({ FAKETIME: "+4d", FAKETIME_DONT_FAKE_MONOTONIC: "1" });
     const screen = await Screen.open(browser, (await cove.startApp("Ben")).link, PHONE);
     await screen.openChat("Cy");
     await screen.sees("Are you there?", "Overdue");

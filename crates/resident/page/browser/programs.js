@@ -16,6 +16,12 @@ export function scratchFolder() {
   return folder;
 }
 
+/** @param {Record<string, string>} settings Of libfaketime, for the programs that this test starts from now on */
+export function fakeClocks(settings) {
+  const LD_PRELOAD = String(execFileSync("faketime", ["-m", "-f", "+0", "printenv", "LD_PRELOAD"])).trim();
+  Object.assign(process.env, { LD_PRELOAD, ...settings });
+}
+
 export class Programs {
   folder = scratchFolder();
   /** @type {import("node:child_process").ChildProcess[]} */

@@ -76,7 +76,7 @@ export class Screen {
    * @param {import("playwright-core").BrowserContextOptions} device
    */
   static async open(browser, link, device) {
-    const screen = new Screen(await browser.newPage(device));
+    const screen = new this(await browser.newPage(device));
     const { page, faults } = screen;
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => faults.push(error.message));

@@ -1,0 +1,66 @@
+// A newcomer's first text from a gateway's own page, with its sender and its reader in each of four languages.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { launch } from "../browser/screen.js";
+import { LANGUAGES, Speaker } from "../browser/speaker.js";
+import { County, WALK_UP } from "./county.js";
+
+const [county, browser] = [new County(), await launch()];
+before(() => county.start());
+after(() => Promise.all([browser.close(), county.close()]));
+
+for (const locale of LANGUAGES) {
+  test(`a walk-up text goes once its sender agrees, and its reader is asked before she answers, in ${locale}`, async () => {
+    const card = await county.script(locale, "--region", county.plan, "init", "Rosa", "quay");
+    const laptop = await county.startLaptop(locale);
+    const [cai, rosa] = await Promise.all([WALK_UP, laptop.link].map((link) => Speaker.begin(browser, link, locale)));
+    const { t } = cai;
+
+    await cai.reads("Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.");
+    await cai.page.getByRole("textbox", { name: t("Your name") }).fill("Cai");
+    await cai.inspect("walk-up-welcome");
+    await cai.press("Create my identity");
+    await cai.reads("at {gateway}", { gateway: "quay" });
+    await cai.show("I’m safe", "Tell your family");
+    await cai.inspect("walk-up-nobody");
+    await cai.show("Add a contact");
+    await cai.dialog.getByLabel(t("Their card")).fill(card);
+    await cai.reads("Card found.");
+    await cai.submit("Add a contact", "Add");
+    await cai.say("I am at the shelter");
+    await cai.dialog
+      .getByText(t("You use a gateway’s own page. Whoever runs that gateway could read what you two write."))
+      .waitFor();
+    await cai.inspect("walk-up-asked");
+    await cai.submit("This is less private", "Agree");
+    await cai.sees("I am at the shelter", t("Delivered"));
+
+    await rosa.openChat(t("{name} (unconfirmed)", { name: "Cai" }));
+    await rosa.sees("I am at the shelter");
+    await rosa.reads(
+      "They started on a gateway’s own page. Whoever runs that gateway could read their messages or pose as them.",
+    );
+    await rosa.inspect("walk-up-read");
+    await rosa.say("Stay there");
+    await rosa.dialog.waitFor();
+    assert.equal(await rosa.page.locator("#thread").getByText("Stay there").count(), 0);
+    await rosa.submit("This is less private", "Agree");
+    await cai.sees("Stay there");
+
+    await cai.show("Send a position");
+    await cai.dialog.getByLabel(t("Latitude and longitude")).fill("41.5, -71.3");
+    await cai.submit("Send a position");
+    assert.equal(
+      await rosa.thread.getByRole("link", { name: t("Open in a map") }).getAttribute("href"),
+      "geo:41.5,-71.3",
+    );
+    await cai.back();
+    await cai.show("I’m safe", "Tell your family");
+    await cai.submit("Tell your family");
+    await rosa.sees(t("I’m safe"));
+    await cai.inspect("walk-up-family");
+    await Promise.all([cai.page.close(), rosa.page.close(), laptop.stop()]);
+  });
+}
