@@ -60,7 +60,7 @@ A changed app can still tell only her of a change, and see whether it comes back
 
 ## Nothing gives up
 
-[Two fault trials](bugs/group-lists-apart.md) ended with different lists. An app now repeats its word for as long as it fails, which costs one probe in each lifetime for a member who is gone.
+[Two fault trials](bugs/group_lists_apart.md) ended with different lists. An app now repeats its word for as long as it fails, which costs one probe in each lifetime for a member who is gone.
 
 ## What random trials found
 

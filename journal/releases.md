@@ -53,7 +53,8 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99001483 | No disk held a bundle as its custodian | Fixed. A mirror whose disk was full [erased a copy long after its ward had vouched for it](bugs/full_mirror_erases_last_copy.md) |
 | 99001952 | A resident never saw an alert | Fixed: [its issuer's slow clock was put right while it waited](bugs/corrected_alerter_unheard.md) |
 | 99002783, 99002077, 99003084 and 99100106 | Order | Fixed: [the hidden gap of replaced check-ins hid a fork](bugs/replaced_check_ins_hide_fork.md) |
-| 99001463 | A group's lists differ | A member is added again by someone who then leaves for good. Her requests for the list seem to be refused by a full store of 32 KiB, as the trial passes with 256 KiB. Posts still reach her |
+| 99001463 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). A full gateway refused her requests for the list until her app gave up |
+| 101000338 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). An invitation came again after all the others had been put back to before the group |
 | 99001680 | A gap stayed pending after its expiry | [Fixed](bugs/gap_pending_behind_undated_text.md). A sender whose clock was in doubt gave no date, so nothing told of a blackout |
 | 99001985 | All settled only after 30 hours | Not traced |
 | 101000941, from a later run | A text was reported expired within its lifetime | Fixed: [its device's and its gateway's clocks went back together](clocks-only-label.md#two-clocks-that-go-back-together) |

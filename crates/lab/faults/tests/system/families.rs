@@ -46,3 +46,13 @@ fn their_steps_and_events_survive_saving() {
     }
     panic!("{} kinds of event never came", unseen.len());
 }
+
+#[test]
+fn lists_agree_through_a_gateway_that_stays_full() {
+    crate::stranded::play_open("99001463");
+}
+
+#[test]
+fn lists_agree_after_an_invitation_that_its_author_has_forgotten() {
+    crate::stranded::play_open("101000338");
+}

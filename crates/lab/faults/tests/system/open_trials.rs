@@ -13,12 +13,6 @@ fn an_emergency_finds_an_evacuee_whose_county_had_only_the_node_that_died() {
 }
 
 #[test]
-#[should_panic(expected = "whose own list differs")]
-fn known_issue_the_lists_of_a_group_agree_after_a_trial() {
-    play_open("99001463");
-}
-
-#[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_text_arrives_within_a_calm_day() {
     play_open("99001985");
