@@ -77,7 +77,7 @@ The client's test has six apps make up to 24 changes, with deliveries in any ord
 | 28,849 | Someone who thought that she was in was invited, and did not repeat what had gone unheeded | An invitation makes her probe again |
 
 The fix for 18,343 also made an app write to someone whose card had gone with an old list, and that error stopped the app. The same trials found it.
-Seeds 0 to 59,999 now pass (`GROUP_SEEDS=60000 cargo test -p harbor-client lists_agree`). That is no proof. Any later post shows a difference that is left, and starts its repair.
+Seeds 0 to 59,999 then passed (`GROUP_SEEDS=60000 cargo test -p harbor-client lists_agree`), and the first 12,000 were played again after the changes for blocks. That is no proof. Any later post shows a difference that is left, and starts its repair.
 
 Having everyone probe everyone after any doubt would need none of these rules. It was ruled out on paper, as it costs 992 messages in a full group.
 

@@ -5,19 +5,19 @@
 export default {
   // Groups
   "{name} (group)": ["{name} (grupo)", "{name} (gwoup)", "{name}（群组）"],
-  "You were added": ["Se le añadió", "Yo ajoute w", "你已被添加"],
-  "You were removed": ["Se le quitó", "Yo retire w", "你已被移除"],
+  "You were added": ["A usted se le añadió al grupo", "Yo ajoute w", "您已被添加"],
+  "You were removed": ["A usted se le quitó del grupo", "Yo retire w", "您已被移除"],
   "only someone whose card you have can be in a group": [
     "solo puede estar en un grupo alguien cuya tarjeta usted tenga",
     "se sèlman yon moun ou gen kat li ki ka nan yon gwoup",
-    "只有你持有其名片的人才能加入群组",
+    "只有您持有其名片的人才能加入群组",
   ],
   "{name} may be any of: {keys}; give the key": [
     "{name} puede ser cualquiera de: {keys}; indique la clave",
     "{name} ka nenpòt nan: {keys}; bay kle a",
     "{name} 可能是以下任何一个：{keys}；请提供密钥",
   ],
-  "you are not in this group": ["no está en este grupo", "ou pa nan gwoup sa a", "你不在此群组中"],
+  "you are not in this group": ["no está en este grupo", "ou pa nan gwoup sa a", "您不在此群组中"],
   "a group may have at most 32 members": [
     "un grupo puede tener como máximo 32 miembros",
     "yon gwoup pa ka gen plis pase 32 manm",
@@ -61,19 +61,19 @@ export default {
   Members: ["Miembros", "Manm", "成员"],
   "Add members": ["Añadir miembros", "Ajoute manm", "添加成员"],
   "{count} members": ["{count} miembros", "{count} manm", "{count} 位成员"],
-  "Only you": ["Solo usted", "Ou menm sèlman", "只有你"],
+  "Only you": ["Solo usted", "Ou menm sèlman", "只有您"],
   "Not in the group": ["No está en el grupo", "Pa nan gwoup la", "不在群组中"],
   "Named “{name}”": ["Nombre: «{name}»", "Non: “{name}”", "命名为“{name}”"],
   "Added: {names}": ["Se añadió a: {names}", "Ajoute: {names}", "已添加：{names}"],
   "Removed: {names}": ["Se quitó a: {names}", "Retire: {names}", "已移除：{names}"],
-  "by you": ["lo hizo usted", "se ou ki fè sa", "由你操作"],
+  "by you": ["lo hizo usted", "se ou ki fè sa", "由您操作"],
   "by {name}": ["lo hizo {name}", "se {name} ki fè sa", "由 {name} 操作"],
-  "You left": ["Usted salió", "Ou kite gwoup la", "你已退出"],
+  "You left": ["Usted salió", "Ou kite gwoup la", "您已退出"],
   "{name} left": ["{name} salió", "{name} kite gwoup la", "{name} 已退出"],
   "From {name}, to this group or to you": [
     "De {name}, para este grupo o para usted",
     "Soti nan men {name}, pou gwoup sa a oswa pou ou",
-    "来自 {name}，发给此群组或发给你",
+    "来自 {name}，发给此群组或发给您",
   ],
   "Delivered to {count} of {all}": [
     "Entregado a {count} de {all}",
@@ -83,13 +83,13 @@ export default {
   "You are not in this group, so you can’t write to it. Any member can add you.": [
     "No está en este grupo, así que no puede escribir en él. Cualquier miembro puede añadirle.",
     "Ou pa nan gwoup sa a, kidonk ou pa ka ekri ladan l. Nenpòt manm ka ajoute w.",
-    "你不在此群组中，因此不能发消息。任何成员都可以添加你。",
+    "您不在此群组中，因此不能发消息。任何成员都可以添加您。",
   ],
   "This list of members is from your backup. Until a member confirms it, someone who was removed may get what you write.":
     [
       "Esta lista de miembros es de su copia de seguridad. Hasta que un miembro la confirme, alguien a quien se quitó podría recibir lo que escriba.",
       "Lis manm sa a soti nan sovgad ou. Toutotan yon manm poko konfime l, yon moun yo te retire ka resevwa sa w ekri.",
-      "此成员名单来自你的备份。在有成员确认之前，已被移除的人可能会收到你写的内容。",
+      "此成员名单来自您的备份。在有成员确认之前，已被移除的人可能会收到您写的内容。",
     ],
   "Everyone in the group gets their cards and these names. Any member can add or remove people.": [
     "Todo el grupo recibe sus tarjetas y estos nombres. Cualquier miembro puede añadir o quitar personas.",
@@ -101,7 +101,7 @@ export default {
     "Ou pa gen lòt kontak pou chwazi. Ajoute youn anvan.",
     "没有其他联系人可选。请先添加联系人。",
   ],
-  "You are not on their list": ["Usted no está en su lista", "Ou pa sou lis li", "你不在对方的名单上"],
+  "You are not on their list": ["Usted no está en su lista", "Ou pa sou lis li", "您不在对方的名单上"],
   "They keep what they have. Each member stops sending to them on hearing of this.": [
     "Conserva lo que ya tiene. Cada miembro deja de enviarle mensajes al enterarse.",
     "L ap kenbe sa l genyen deja. Chak manm ap sispann voye ba li lè yo aprann sa.",
@@ -118,7 +118,7 @@ export default {
   "Its messages stay on this device. Only a member can add you again.": [
     "Sus mensajes quedan en este dispositivo. Solo un miembro puede volver a añadirle.",
     "Mesaj yo ap rete sou aparèy sa a. Se sèlman yon manm ki ka ajoute w ankò.",
-    "消息会保留在此设备上。只有成员才能再次添加你。",
+    "消息会保留在此设备上。只有成员才能再次添加您。",
   ],
   "Leave this group?": ["¿Salir de este grupo?", "Kite gwoup sa a?", "退出此群组？"],
   "Leave the group": ["Salir del grupo", "Kite gwoup la", "退出群组"],
@@ -149,20 +149,20 @@ export default {
   "Another network is in reach, which calls itself “{name}”. Your own does not vouch for it.": [
     "Hay otra red al alcance, que dice llamarse «{name}». Su propia red no responde por ella.",
     "Gen yon lòt rezo toupre, ki di li rele “{name}”. Rezo pa w la pa garanti l.",
-    "附近有另一个网络，自称“{name}”。你自己的网络不为它担保。",
+    "附近有另一个网络，自称“{name}”。您自己的网络不为它担保。",
   ],
   "Still waiting to be sent: “{text}”": ["Aún sin enviar: «{text}»", "Poko voye: “{text}”", "仍未发出：“{text}”"],
-  "Add this to your call?": ["¿Añadir esto a su llamada?", "Ajoute sa nan apèl ou a?", "要把这段话加入你的呼叫吗？"],
-  "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "你自己的网络就在附近。"],
+  "Add this to your call?": ["¿Añadir esto a su llamada?", "Ajoute sa nan apèl ou a?", "要把这段话加入您的呼叫吗？"],
+  "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "您自己的网络就在附近。"],
   "You are in “{name}”, which carries your messages by treaty. Its desks are the nearest.": [
     "Está en «{name}», que lleva sus mensajes por convenio. Sus centrales son las más cercanas.",
     "Ou nan “{name}”, ki pote mesaj ou yo gras a yon akò. Se sant li yo ki pi pre.",
-    "你现在在“{name}”，它根据协议为你传送消息。它的调度台离你最近。",
+    "您现在在“{name}”，它根据协议为您传送消息。它的调度台离您最近。",
   ],
   "You are visiting “{name}”, which is not your own network.": [
     "Está de visita en «{name}», que no es su red.",
     "W ap vizite “{name}”, ki pa rezo pa w.",
-    "你正在访问“{name}”，这不是你自己的网络。",
+    "您正在访问“{name}”，这不是您自己的网络。",
   ],
   "This device can’t store the visit, so keep the app open.": [
     "Este dispositivo no puede guardar la visita, así que deje la app abierta.",
@@ -173,13 +173,13 @@ export default {
   "This copy sends nothing while another device has your messages.": [
     "Esta copia no envía nada mientras otro dispositivo tenga sus mensajes.",
     "Kopi sa a pa voye anyen toutotan yon lòt aparèy gen mesaj ou yo.",
-    "另一台设备接收你的消息期间，此副本不会发送任何内容。",
+    "另一台设备接收您的消息期间，此副本不会发送任何内容。",
   ],
   "Back to {name}": ["Volver a {name}", "Tounen nan {name}", "返回{name}"],
   "a visit has no backup, so go back to your own network first": [
     "una visita no tiene copia de seguridad; vuelva primero a su propia red",
     "yon vizit pa gen sovgad, donk tounen nan rezo pa w la anvan",
-    "访问身份无法备份，请先返回你自己的网络",
+    "访问身份无法备份，请先返回您自己的网络",
   ],
   "no gateway of that network is in reach": [
     "no hay ningún punto de acceso de esa red al alcance",
@@ -189,7 +189,7 @@ export default {
   "This copy hears nothing while another device has your messages. These alerts may have changed or ended.": [
     "Esta copia no recibe nada mientras otro dispositivo tenga sus mensajes. Estas alertas pueden haber cambiado o terminado.",
     "Kopi sa a pa resevwa anyen toutotan yon lòt aparèy gen mesaj ou yo. Alèt sa yo ka deja chanje oswa fini.",
-    "另一台设备接收你的消息期间，此副本收不到任何内容。这些警报可能已更改或结束。",
+    "另一台设备接收您的消息期间，此副本收不到任何内容。这些警报可能已更改或结束。",
   ],
   "Harbor Reach is open in another tab, which doesn’t answer. Close that one and reload to get your messages. Until then, this page can call for help from a temporary identity.":
     [
@@ -249,17 +249,17 @@ export default {
     "您之前请求过物资吗？",
   ],
   "What, and where?": ["¿Qué y dónde?", "Kisa, ki kote?", "需要什么，在哪里？"],
-  "Where are you?": ["¿Dónde está?", "Ki kote ou ye?", "你在哪里？"],
+  "Where are you?": ["¿Dónde está?", "Ki kote ou ye?", "您在哪里？"],
   "Who should hear that you are safe?": [
     "¿Quién debe saber que usted está bien?",
     "Kiyès ki dwe konnen ou anfòm?",
-    "你要向谁报平安？",
+    "您要向谁报平安？",
   ],
   "Choose your family": ["Elegir a su familia", "Chwazi fanmi ou", "选择家人"],
   "You have no contacts yet. To reach someone, you need their card, or they need yours.": [
     "Aún no tiene contactos. Para comunicarse con alguien, usted necesita su tarjeta, o esa persona la de usted.",
     "Ou poko gen kontak. Pou jwenn yon moun, ou bezwen kat li, oswa li bezwen pa ou.",
-    "你还没有联系人。要联系某人，你需要对方的名片，或者对方需要你的名片。",
+    "您还没有联系人。要联系某人，您需要对方的名片，或者对方需要您的名片。",
   ],
   "Choose your family, to see here who is safe.": [
     "Elija a su familia para ver aquí quién está bien.",
@@ -276,7 +276,7 @@ export default {
   "Your later word goes in its place. If this one had set out, it may still arrive.": [
     "Su aviso posterior va en su lugar. Si este ya había salido, aún puede llegar.",
     "Dènye nouvèl ou a pran plas li. Si sa a te gentan pati, li ka rive toujou.",
-    "你之后发的消息会取代它。如果这条已经发出，仍可能送达。",
+    "您之后发的消息会取代它。如果这条已经发出，仍可能送达。",
   ],
   "{name} (unconfirmed)": ["{name} (sin confirmar)", "{name} (pa konfime)", "{name}（未确认）"],
   "They say that they are {name}, which is unconfirmed.": [
@@ -312,11 +312,11 @@ export default {
     "Aparèy sa a pa t ka jwenn ki kote li ye.",
     "此设备无法确定自己的位置。",
   ],
-  "Right where you are": ["Justo donde está usted", "Egzakteman kote ou ye a", "就在你所在的位置"],
+  "Right where you are": ["Justo donde está usted", "Egzakteman kote ou ye a", "就在您所在的位置"],
   "{distance} {direction} of you": [
     "A {distance} al {direction} de usted",
     "{distance} nan {direction} kote ou ye a",
-    "在你{direction}方向 {distance}",
+    "在您{direction}方向 {distance}",
   ],
   "Open in a map": ["Abrir en un mapa", "Louvri nan yon kat jeyografik", "在地图中打开"],
   "How far from me?": ["¿A qué distancia de mí?", "A ki distans de mwen?", "离我多远？"],
@@ -338,7 +338,7 @@ export default {
   "one of you uses a gateway’s own page, so you must first agree to write": [
     "uno de ustedes usa la página de un punto de acceso, así que usted debe aceptar primero",
     "youn nan nou sèvi ak paj yon pwen aksè, kidonk ou dwe dakò anvan",
-    "你们中有一方使用接入点页面，因此你须先同意",
+    "你们中有一方使用接入点页面，因此您须先同意",
   ],
   "a call and its replies can carry only words": [
     "una llamada y sus respuestas solo pueden llevar texto",
@@ -358,7 +358,7 @@ export default {
 
   // Walk-up identities
   "They have agreed to write.": ["La otra persona aceptó escribirse.", "Li dakò pou nou ekri.", "对方已同意通信。"],
-  "You have agreed to write.": ["Usted aceptó escribirse.", "Ou dakò pou nou ekri.", "你已同意通信。"],
+  "You have agreed to write.": ["Usted aceptó escribirse.", "Ou dakò pou nou ekri.", "您已同意通信。"],
   "This network allows only emergency texts to and from a gateway’s own page.": [
     "Esta red solo permite mensajes de emergencia desde y hacia la página de un punto de acceso.",
     "Rezo sa a pèmèt sèlman mesaj ijans pou moun ki sou paj yon pwen aksè.",
@@ -372,13 +372,13 @@ export default {
   "You use a gateway’s own page. Whoever runs that gateway could read what you two write.": [
     "Usted usa la página de un punto de acceso. Quien lo administra podría leer lo que se escriban.",
     "W ap sèvi ak paj yon pwen aksè. Moun ki jere pwen aksè sa a ta ka li sa nou de a ekri.",
-    "你正在使用接入点提供的页面。该接入点的管理者可能读到你们写的内容。",
+    "您正在使用接入点提供的页面。该接入点的管理者可能读到你们写的内容。",
   ],
   Agree: ["Acepto", "Mwen dakò", "同意"],
   "From now on, new messages wait in the network until you restore the backup.": [
     "Desde ahora, los mensajes nuevos esperan en la red hasta que restaure la copia.",
     "Apati kounye a, nouvo mesaj ap tann nan rezo a jiskaske ou remete kopi sekou la.",
-    "从现在起，新消息会在网络中等待，直到你恢复备份。",
+    "从现在起，新消息会在网络中等待，直到您恢复备份。",
   ],
   "This copy has been used since the backup. Back it up again.": [
     "Esta app se ha usado después de la copia de seguridad. Haga otra.",
@@ -488,7 +488,7 @@ export default {
   "you have sent no such message": [
     "usted no ha enviado ese mensaje",
     "ou pa t voye mesaj sa a",
-    "你没有发送过这条消息",
+    "您没有发送过这条消息",
   ],
   "the contact card is of a later version; update the app": [
     "la tarjeta es de una versión posterior; actualice la aplicación",
@@ -521,7 +521,7 @@ export default {
   "People who get your card see it.": [
     "Lo ve quien reciba su tarjeta.",
     "Moun ki resevwa kat ou ap wè l.",
-    "拿到你名片的人能看到。",
+    "拿到您名片的人能看到。",
   ],
   "Give my name to the dispatch desks, for emergency calls": [
     "Dar mi nombre a las centrales, para llamadas de emergencia",
@@ -551,48 +551,48 @@ export default {
   "Not found. Say where you are.": [
     "No se encontró. Diga dónde está.",
     "Pa jwenn. Di ki kote ou ye.",
-    "无法定位。请说明你在哪里。",
+    "无法定位。请说明您在哪里。",
   ],
   "It always sees which gateway you use.": [
     "Siempre ve qué punto de acceso usa usted.",
     "Li toujou wè ki pwen aksè w ap itilize.",
-    "调度台始终能看到你使用的接入点。",
+    "调度台始终能看到您使用的接入点。",
   ],
   "It sees which gateway you use, but not your position. Say where you are.": [
     "Ve qué punto de acceso usa usted, pero no su ubicación. Diga dónde está.",
     "Li wè ki pwen aksè w ap itilize, men li pa wè kote ou ye. Di ki kote ou ye.",
-    "调度台能看到你使用的接入点，但看不到你的位置。请说明你在哪里。",
+    "调度台能看到您使用的接入点，但看不到您的位置。请说明您在哪里。",
   ],
   "Not sent yet": ["Aún no se ha enviado", "Poko voye", "尚未发送"],
   "The network has your call. No desk has it yet.": [
     "La red tiene su llamada. Ninguna central la tiene aún.",
     "Rezo a gen apèl ou. Okenn sant poko genyen l.",
-    "网络已收到你的求助，尚未到达任何调度台。",
+    "网络已收到您的求助，尚未到达任何调度台。",
   ],
   "Nobody reached yet": ["Aún no ha llegado a nadie", "Poko jwenn pèsonn", "尚未联系到任何人"],
   "The network keeps trying other desks, even if you close the app. Try any other way to get help too.": [
     "La red sigue probando con otras centrales, aunque cierre la aplicación. Intente pedir ayuda también por otros medios.",
     "Rezo a ap kontinye eseye lòt sant, menm si ou fèmen aplikasyon an. Eseye nenpòt lòt jan pou jwenn èd tou.",
-    "即使你关闭应用，网络也会继续尝试其他调度台。也请尝试其他求助方式。",
+    "即使您关闭应用，网络也会继续尝试其他调度台。也请尝试其他求助方式。",
   ],
   "Shown at a desk": ["Visible en una central", "Parèt nan yon sant", "已显示在调度台"],
-  "Your latest words: {stage}": ["Sus últimas palabras: {stage}", "Dènye mo ou yo: {stage}", "你最新的话：{stage}"],
+  "Your latest words: {stage}": ["Sus últimas palabras: {stage}", "Dènye mo ou yo: {stage}", "您最新的话：{stage}"],
   "It is in a desk’s queue. No person has taken it yet, so try any other way to get help too.": [
     "Está en la cola de una central. Nadie la ha tomado aún, así que intente pedir ayuda también por otros medios.",
     "Li nan lis datant yon sant. Pèsonn poko pran l, donk eseye nenpòt lòt fason pou jwenn èd tou.",
     "已进入调度台的队列，尚无人接手，请同时尝试其他求助方式。",
   ],
   "Taken by a person": ["Tomada por una persona", "Yon moun pran l", "已有人接手"],
-  "{name} has taken your call.": ["{name} ha tomado su llamada.", "{name} pran apèl ou.", "{name} 已接手你的求助。"],
+  "{name} has taken your call.": ["{name} ha tomado su llamada.", "{name} pran apèl ou.", "{name} 已接手您的求助。"],
   "{name} has closed your call. Write again if you still need help.": [
     "{name} ha cerrado su llamada. Escriba de nuevo si aún necesita ayuda.",
     "{name} fèmen apèl ou. Ekri ankò si ou toujou bezwen èd.",
-    "{name} 已结束你的求助。如仍需帮助，请再次发送。",
+    "{name} 已结束您的求助。如仍需帮助，请再次发送。",
   ],
   New: ["Nueva", "Nouvo", "新求助"],
   Taken: ["Tomada", "Pran", "已接手"],
   Closed: ["Cerrada", "Fèmen", "已结束"],
-  Yours: ["Suya", "Pa ou", "由你处理"],
+  Yours: ["Suya", "Pa ou", "由您处理"],
   "Taken by {name}": ["Tomada por {name}", "{name} pran l", "{name} 已接手"],
   "Taken twice: {names}": ["Tomada dos veces: {names}", "Pran de fwa: {names}", "重复接手：{names}"],
   "Closed by {name}": ["Cerrada por {name}", "{name} fèmen l", "由 {name} 结束"],
@@ -612,10 +612,10 @@ export default {
   "{name} has it, and will see that it is yours.": [
     "La tiene {name}, que verá que ahora es suya.",
     "{name} genyen l, epi l ap wè se pa ou kounye a.",
-    "{name} 正在处理，对方会看到已由你接管。",
+    "{name} 正在处理，对方会看到已由您接管。",
   ],
   "Keep it as mine": ["Quedármela", "Kenbe l pou mwen", "由我继续处理"],
-  "The call is yours.": ["La llamada es suya.", "Apèl la se pa ou.", "此求助由你处理。"],
+  "The call is yours.": ["La llamada es suya.", "Apèl la se pa ou.", "此求助由您处理。"],
   "The call is back in the queue.": ["La llamada volvió a la cola.", "Apèl la tounen nan liy lan.", "求助已放回队列。"],
   "Two dispatchers took this call without knowing of each other. Agree who keeps it.": [
     "Dos operadores tomaron esta llamada sin saberlo. Acuerden quién se la queda.",
@@ -635,7 +635,7 @@ export default {
   "It was sent to this device. Other dispatchers don’t see what you do with it.": [
     "Se envió a este dispositivo. Los demás operadores no ven lo que usted haga con ella.",
     "Yo voye l sou aparèy sa a. Lòt operatè yo pa wè sa ou fè avè l.",
-    "此消息只发到了本设备。其他调度员看不到你的处理情况。",
+    "此消息只发到了本设备。其他调度员看不到您的处理情况。",
   ],
   "Another dispatcher sent it.": ["Lo envió otro operador.", "Yon lòt operatè voye l.", "由另一名调度员发送。"],
   "Near {gateway}, no position": [
@@ -675,7 +675,7 @@ export default {
   "Their card has not come yet. You can answer them already.": [
     "Su tarjeta aún no ha llegado. Ya puede responderle.",
     "Kat li poko rive. Ou ka deja reponn li.",
-    "对方的名片尚未到达。你已可以回复。",
+    "对方的名片尚未到达。您已可以回复。",
   ],
   "another dispatcher has this call now": [
     "otro operador tiene ahora esta llamada",
@@ -690,7 +690,7 @@ export default {
   "a call can’t be taken back; write to the desk that all is well": [
     "una llamada no se puede retirar; escriba a la central que todo está bien",
     "ou pa ka retire yon apèl; ekri sant lan pou di tout bagay anfòm",
-    "求助无法撤回；请告知调度台你已平安",
+    "求助无法撤回；请告知调度台您已平安",
   ],
 
   // The list, and what stands around it
@@ -774,7 +774,7 @@ export default {
   "Your emergency has waited {span}, and nobody has confirmed it yet": [
     "Su emergencia lleva {span} esperando, y nadie la ha confirmado aún",
     "Ijans ou a ap tann depi {span}, epi pèsonn poko konfime l",
-    "你的求助已等待{span}，尚无人确认",
+    "您的求助已等待{span}，尚无人确认",
   ],
   "No calls can reach this desk": [
     "Ninguna llamada puede llegar a esta central",
@@ -1539,19 +1539,19 @@ export default {
   "Your text was not sent, and is kept as a draft in this tab.": [
     "Su mensaje no se envió y queda como borrador en esta pestaña.",
     "Mesaj ou a pa t ale, li rete kòm bouyon nan onglè sa a.",
-    "你的消息未发送，已作为草稿保留在此标签页中。",
+    "您的消息未发送，已作为草稿保留在此标签页中。",
   ],
   "This phone can’t store anything, most likely as it is full, so this page uses a temporary identity. If you need help, call now, even if you have called before. Keep the page open for the answer. Your own messages are back once you free some space and reload.":
     [
       "Este teléfono no puede guardar nada, seguramente porque está lleno, así que esta página usa una identidad temporal. Si necesita ayuda, pídala ahora, aunque ya lo haya hecho. Deje la página abierta para recibir la respuesta. Sus mensajes vuelven cuando libere espacio y la recargue.",
       "Telefòn sa a pa ka kenbe anyen, sanble li plen, kidonk paj sa a sèvi ak yon idantite tanporè. Si ou bezwen èd, rele sekou kounye a, menm si ou te deja rele. Kite paj la louvri pou repons lan. Mesaj pa ou yo ap tounen lè ou fè plas epi rechaje l.",
-      "这部手机无法保存任何内容，很可能是空间已满，因此本页面使用临时身份。如需帮助，请现在求助，即使之前已求助过。请保持页面打开以接收回复。释放一些空间并刷新后，你自己的消息就会恢复。",
+      "这部手机无法保存任何内容，很可能是空间已满，因此本页面使用临时身份。如需帮助，请现在求助，即使之前已求助过。请保持页面打开以接收回复。释放一些空间并刷新后，您自己的消息就会恢复。",
     ],
   "This browser blocks storage, so your identity and messages are lost if this page closes or reloads. Keep it open, or allow cookies and site data in the browser’s settings.":
     [
       "Este navegador bloquea el almacenamiento: su identidad y sus mensajes se pierden si esta página se cierra o se recarga. Déjela abierta, o permita las cookies y los datos de sitios en los ajustes del navegador.",
       "Navigatè sa a bloke depo done, kidonk idantite ou ak mesaj ou yo ap pèdi si paj sa a fèmen oswa rechaje. Kite l louvri, oswa pèmèt cookies ak done sit nan reglaj navigatè a.",
-      "此浏览器禁止存储，页面一旦关闭或刷新，你的身份和消息就会丢失。请保持页面打开，或在浏览器设置中允许 Cookie 和网站数据。",
+      "此浏览器禁止存储，页面一旦关闭或刷新，您的身份和消息就会丢失。请保持页面打开，或在浏览器设置中允许 Cookie 和网站数据。",
     ],
   "The county’s site has a faulty file ({file}), so the app can’t be stored on this phone. Tell whoever runs the site.":
     [
@@ -1663,7 +1663,7 @@ export default {
   "{count} gateways": ["{count} puntos de acceso", "{count} pwen aksè", "{count}个接入点"],
   "Until {time}": ["Hasta {time}", "Jiska {time}", "有效至{time}"],
   "Near {places}": ["Cerca de {places}", "Toupre {places}", "{places}附近"],
-  "Not for your area": ["No es para su zona", "Li pa pou zòn ou", "不涉及你所在的区域"],
+  "Not for your area": ["No es para su zona", "Li pa pou zòn ou", "不涉及您所在的区域"],
   "This may have expired. Check this device’s clock.": [
     "Puede haber vencido. Revise el reloj de este dispositivo.",
     "Li ka deja ekspire. Tcheke lè aparèy sa a.",
