@@ -139,7 +139,11 @@ impl Plan {
         }
         let listed = Some(self.heirs(home)).filter(|heirs| !heirs.is_empty())?;
         let first = listed.iter().copied().find(|&node| stands(node));
-        first.or_else(|| heirs::by_distance(self, home, stands).first().copied())
+        first.or_else(|| heirs::by_distance(self, home, &mut stands).first().copied()).or_else(|| {
+            // Neighbours hand a county its mail for as long as any node of it answers, if only a relay.
+            self.region.treaties.as_ref()?;
+            self.region.node_ids().find(|&node| self.key(node).is_some() && stands(node))
+        })
     }
 
     pub fn island_of(&self, node: NodeId) -> IslandId {

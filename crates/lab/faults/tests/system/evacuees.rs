@@ -108,6 +108,17 @@ fn evacuees_find_each_other_when_their_refuge_is_gone_with_their_county() {
 }
 
 #[test]
+fn a_relay_that_is_all_that_is_left_of_a_county_passes_its_mail_on() {
+    let mut story = state();
+    story.region.nodes[1].kind = NodeKind::Relay;
+    story.at(10, Action::Kill(vec![COAST[0]]));
+    story.go(20, BOB, 3);
+    story.send(400, [ANN, BOB], 60);
+    story.send(400, [BOB, ANN], 60);
+    story.settles_by(HOUR_S);
+}
+
+#[test]
 fn mail_that_waited_at_the_refuge_goes_home_when_the_county_is_back() {
     let mut story = state();
     [0, 1].into_iter().for_each(|node| story.outage(node, [10, HOUR_S]));
