@@ -148,7 +148,7 @@ impl Router {
             return Outlook::Fast;
         }
         let exit = self.exit(now, text_for(target), Trail::NONE);
-        if exit.is_some_and(|exit| exit.is_by_ip) {
+        if exit.is_some_and(|exit| exit.is_fast) {
             return Outlook::Fast;
         }
         let tree = self.trees.get(now, &self.topology, text_for(target), Terms::Priced);

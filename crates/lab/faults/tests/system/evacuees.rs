@@ -8,7 +8,7 @@ use harbor_bundle::Class;
 use harbor_region::{NodeId, NodeKind};
 use harbor_scenario::{Action, ResidentId, StartDisk};
 
-use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
+use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI};
 
 const COAST: [NodeId; 2] = [NodeId(0), NodeId(1)];
 
@@ -61,6 +61,23 @@ fn a_keeper_that_is_wiped_unseen_hears_of_an_evacuee_again() {
         story.at(301, Action::Start { nodes: COAST.into(), disk: StartDisk::Empty });
         story.send(400, [writer, BOB], 60);
         story.settles_by(HOUR_S);
+    }
+}
+
+#[test]
+fn a_roll_takes_the_air_hourly_though_its_shelter_has_a_link_to_that_county() {
+    // Her home has no link, or has fiber that is cut.
+    for links in [&[(1, 2, WIFI)][..], &[(0, 1, FIBER), (1, 2, WIFI)]] {
+        let mut story = Story::new([1, 0], links, &[&[0, 1]]);
+        story.counties = ["coast", "coast", "hills"].map(String::from).into();
+        match links.len() {
+            1 => story.region.nodes[0].kind = NodeKind::Radio,
+            _ => story.sever(0),
+        }
+        story.go(100, BOB, 2);
+        story.send(400, [ANN, BOB], 60);
+        let air_bytes = story.play(6 * HOUR_S, &["unshown=0"]).summary.air_bytes;
+        assert!(air_bytes["note"] < 600, "{air_bytes:?}");
     }
 }
 

@@ -26,7 +26,7 @@ pub fn bypass<D: Disk>(cx: &mut Context<D>, entry: &Entry, journey: Journey) -> 
     let exit = cx.routes.exit_without(cx.now, journey, *between.get(turn % (between.len() + 1))?)?;
     let is_late = entry.age(cx.custody.clock.second(cx.now)) >= entry.lifetime.pace() / 3;
     let may_take_air = entry.lane != Lane::Bulk && (is_late || cx.routes.quiet_since().is_some());
-    (exit.is_by_ip || may_take_air).then_some((exit.guest, exit.trail))
+    (exit.is_fast || may_take_air).then_some((exit.guest, exit.trail))
 }
 
 /// The counties that a further copy has just come round, to someone who is attached here. They may drop its receipt too.

@@ -3,9 +3,10 @@
 //! Each county has names of its own for nodes, so a bundle is renamed as it crosses. A border passes residents' mail
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
 //! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Repairs `bypass` the
-//! counties that may have dropped them.
+//! counties that may have dropped them, and rolls' `repeats` are thinned.
 
 mod bypass;
+mod repeats;
 mod shares;
 mod surplus;
 mod ways;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::custody::{Custody, Place};
 use crate::whereabouts;
 pub use bypass::{Doubts, bypass};
+pub use repeats::Repeats;
 pub use shares::Shares;
 pub use surplus::Surplus;
 pub use ways::{Ways, turn_to_heir};

@@ -105,6 +105,10 @@ impl Transit {
             }
         } else {
             let charge = border.and_then(|border| self.shares.stamp(cx, border, &mut bundle));
+            if charge.is_some() && self.repeats.has_taken(now, &bundle) {
+                cx.tally.drop("repeated_roll");
+                return Some(Verdict::Kept);
+            }
             let sealed_bytes = bundle.envelope.sealed.len() as u32;
             let journey = Journey { target, lane: bundle.lane(), sealed_bytes };
             let may_stand_off = target != cx.me && can_stand_off(bundle.envelope.kind);
@@ -137,7 +141,10 @@ impl Transit {
                 return Some(Verdict::Full);
             };
             self.doubts.note_arrival(cx, &bundle);
-            charge.into_iter().for_each(|charge| self.shares.charge(charge));
+            if let Some(charge) = charge {
+                self.shares.charge(charge);
+                self.repeats.note_taken(now, &bundle);
+            }
             peer.inspect(|&peer| self.standoffs.note_taken(now, peer, sealed_bytes));
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
             if let Some(hop) =

@@ -30,7 +30,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
-use crate::border::{Doubts, Shares, Surplus, Ways};
+use crate::border::{Doubts, Repeats, Shares, Surplus, Ways};
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
@@ -80,6 +80,7 @@ pub struct Transit {
     shares: Shares,
     surplus: Surplus,
     doubts: Doubts,
+    repeats: Repeats,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }

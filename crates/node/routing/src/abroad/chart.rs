@@ -89,6 +89,11 @@ impl Chart {
         Some(first + usize::from(sketch.district_of(node.number())))
     }
 
+    pub fn is_unlinked(&self, node: NodeId) -> bool {
+        let sketch = self.sketches.get(&node.county().unwrap_or(self.code));
+        sketch.is_some_and(|(_, sketch)| sketch.is_unlinked(node.number()))
+    }
+
     pub fn own_districts(&self) -> usize {
         self.sketches[&self.code].1.districts()
     }

@@ -52,8 +52,10 @@ pub struct Exit {
     pub trail: Trail,
     /// The way to the guest. Its wait is for the whole journey.
     pub(crate) step: Step,
-    /// Links should carry it all the way.
+    /// Links should carry it to its target's district.
     pub is_by_ip: bool,
+    /// And to the target itself.
+    pub is_fast: bool,
     /// It is not blocked, doubtful or refused, and passes no failing disk.
     is_open: bool,
 }
@@ -176,7 +178,8 @@ impl Choice<'_> {
         let mut step = tree.step(guest)?;
         step.wait += approaches.hop * (beyond / RADIO_HOP);
         let is_by_ip = beyond < RADIO_HOP && step.metered_hops == 0 && !step.has_window && cost < BLOCKED;
-        Some(Exit { guest, trail, step, is_by_ip, is_open: cost < AILING })
+        let is_fast = is_by_ip && !chart.is_unlinked(target);
+        Some(Exit { guest, trail, step, is_by_ip, is_fast, is_open: cost < AILING })
     }
 }
 
