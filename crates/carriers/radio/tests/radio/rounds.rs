@@ -170,8 +170,7 @@ fn noise_that_comes_more_than_once_a_lap_shuts_out_no_text_where_all_hear_each_o
 }
 
 #[test]
-#[should_panic(expected = "a text never left")]
-fn known_issue_steady_noise_shuts_out_no_text_among_hidden_members() {
+fn steady_noise_shuts_out_no_text_among_hidden_members() {
     let mut rig = town(152, ModemKind::Sx1262, 1);
     rig.garbles = |_, frame| frame == NOISE;
     assert!(is_heard_through(rig, &Bytes::from_static(NOISE), Kind::Normal), "a text never left");
