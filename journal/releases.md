@@ -52,6 +52,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99002339 | A message that could have arrived was never shown | Fixed. [Questions after an untaken call](bugs/questions_use_up_duty.md) never grew rarer, and took all of a relay's duty |
 | 99001483 | No disk held a bundle as its custodian | Fixed. A mirror whose disk was full [erased a copy long after its ward had vouched for it](bugs/full_mirror_erases_last_copy.md) |
 | 99001952 | A resident never saw an alert | Fixed: [its issuer's slow clock was put right while it waited](bugs/corrected_alerter_unheard.md) |
+| 120000187 | A gap was marked missing within its lifetime | Fixed: [it took its expiry from a message of another life](bugs/reopened_gap_missing_at_once.md) |
 | 99002783, 99002077, 99003084 and 99100106 | Order | Fixed: [the hidden gap of replaced check-ins hid a fork](bugs/replaced_check_ins_hide_fork.md) |
 | 99001463 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). A full gateway refused her requests for the list until her app gave up |
 | 101000338 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). An invitation came again after all the others had been put back to before the group |

@@ -127,6 +127,12 @@ impl Log {
         self.lines.iter().filter(|line| line.is_gap())
     }
 
+    /// That of an open gap with this number, as it would be for a new one.
+    fn expiry_at(&self, number: u32) -> Option<Expiry> {
+        let expiry = self.gaps().filter(|gap| gap.may_hold(number, None)).find_map(Line::expiry)?;
+        Some(expiry.with_told(Lateness::InTime))
+    }
+
     pub fn insert(&mut self, entry: &Entry) -> Vec<Change> {
         self.insert_after(entry, &[])
     }
@@ -141,6 +147,7 @@ impl Log {
         }
         let name = entry.name.or_else(|| self.name_at(mark.minus(number)));
         let line = Line { name, ..Line::new(number..=number, Some(mark), What::Come(entry.come)) };
+        let held = [number - 1, number].map(|it| self.expiry_at(it));
         let (top, is_sure) = (self.top(), !self.doubts_place_of(entry));
         let mut spot = self.spot_for(&line, entry.is_copy, withdrawn);
         if matches!(spot, Spot::Before(_)) && self.cut_gaps_around(number - 1) {
@@ -159,7 +166,11 @@ impl Log {
         for index in (0..self.lines.len()).rev() {
             let line = self.lines[index];
             if line.come().is_some() && (number..=number + 1).contains(&line.first) {
-                self.await_parent(index, line, top, entry, &mut changes);
+                // It speaks only of its own ancestors, so another's parent keeps the time that its old gap had.
+                let kept =
+                    held[(line.first - number) as usize].filter(|_| line.mark_at(number) != Some(mark));
+                let entry = kept.map_or(*entry, |it| Entry { expiry: Some(it), settled: 0, ..*entry });
+                self.await_parent(index, line, top, &entry, &mut changes);
             }
         }
         self.note_even_gaps();
