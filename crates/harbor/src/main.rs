@@ -55,8 +55,10 @@ enum Command {
     #[command(subcommand)]
     Radio(radio::Args),
     /// Design a network that carries a storm, or say what to add to yours
-    #[command(visible_alias = "plan")]
     Design(plan::Args),
+    /// The earlier name of `design`
+    #[command(mut_arg("spares", |arg| arg.alias(None).long("spares").visible_alias("redundant-links")))]
+    Plan(plan::Args),
     /// Turn a node's folder into all that a fresh Raspberry Pi needs
     Pi(pi::Args),
     /// Write the web site from which residents install the app on their phones
@@ -98,7 +100,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Radio(args) => radio::run(args),
         Command::Pi(args) => pi::run(args),
         Command::Site(args) => site::run(args),
-        Command::Design(args) => plan::run(args),
+        Command::Design(args) | Command::Plan(args) => plan::run(args),
         Command::Run(args) => run::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Scenario(args) => scenario::run(args),
