@@ -74,6 +74,19 @@ A late acknowledgement looked like a dead keeper, the takeover was a change, and
 I had guessed that the full mesh was the cost. It was the repeats, as custody hardly ever loses a note. A wait that was proportional to the duty's toll then left a call for hours on a radio with 10% duty, so it now goes by the square.
 Trial 51007570 settled after 15 to 18 hours over the last few builds, with no clear cause. Its test allows 16, and most of its air goes to news of routes and plans.
 
+## An emergency text to the desks
+
+In 0.4.0, `send --emergency` with no recipient was a text to each of three dispatchers. It stayed at a dark desk, and a dispatcher who was removed could still read it. Making it a call cured both, but a call doesn't say whose card it is from. The upgrade check found that a desk's script then missed it in `list CARD`.
+
+| option | verdict |
+| --- | --- |
+| Three texts again, or beside the call | A removed dispatcher reads it again, and with both a desk has each emergency twice |
+| Match the call's mailbox to the card | It costs nothing, but anyone can make a key with those 16 bits, and so write in another's conversation |
+| A key and a short tag under the dispatchers' key, 48 B | One dispatcher could forge it for another |
+| A key and a signature, 96 B | Chosen, and the only one built. The button's calls are not signed, and are as short as before |
+
+The line stays in its caller's row of the queue, and is only listed in the card's conversation too. Moving it there would have split a call whose other words came from the button.
+
 ## What the model checker found
 
 Three faults in the exchange between gateways, of which the seeded tests with whole apps had found none:

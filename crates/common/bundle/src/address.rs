@@ -36,7 +36,7 @@ impl Mailbox {
 pub struct Signature(pub [[u8; 32]; 2]);
 
 impl Signature {
-    pub(crate) fn sign(key: &SigningKey, statement: &[u8]) -> Self {
+    pub fn sign(key: &SigningKey, statement: &[u8]) -> Self {
         let signature = key.sign(statement);
         Self([*signature.r_bytes(), *signature.s_bytes()])
     }
@@ -70,7 +70,7 @@ impl ResidentKey {
         Mailbox { home, hint: u16::from_le_bytes([self.0[0], self.0[1]]) }
     }
 
-    pub(crate) fn signed(&self, statement: &[u8], Signature([r, s]): Signature) -> bool {
+    pub fn signed(&self, statement: &[u8], Signature([r, s]): Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(r, s);
         VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(statement, &signature).is_ok())
     }

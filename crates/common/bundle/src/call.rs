@@ -31,6 +31,9 @@ impl Call {
     pub const KEYED: u8 = 0xF2;
     /// The first bytes of a desk's word to a caller.
     pub const TO_CALLER: [u8; 2] = [0xE0, 0x02];
+    /// It leaves room to list every dispatcher as tried.
+    pub const LARGEST_SEALED_BYTES: usize =
+        Kind::Emergency.largest_sealed_bytes() - (MOVED.len() + 1 + MOST_DISPATCHERS / 8);
     /// A node sends a call on to another desk once an attached dispatcher has left it this long.
     pub const UNANSWERED: Duration = Duration::from_secs(15);
     /// An answer stops yielding to emergencies at this age, which leaves it half a minute to arrive within one.

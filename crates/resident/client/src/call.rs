@@ -64,6 +64,8 @@ pub struct ShownCall {
     /// The same for all of one app's calls with a name, and another for those without, until a dispatcher is revoked.
     /// Words that follow a call have that call's.
     pub caller: u64,
+    /// The key on its caller's card, if that has signed it.
+    pub sender: Option<ResidentKey>,
     /// The caller's own word, like the position. [`CallEvent::Named`] may bring it later.
     pub name: Option<String>,
     pub position: Option<Spot>,

@@ -143,6 +143,10 @@ clock_ahead_ms: number,
  */
 marked_revision: number,
 /**
+ * At a desk, the key on the caller's card, if they signed the call. It is then in that conversation too.
+ */
+sender: string | null,
+/**
  * The caller's own word, if they chose to give it.
  */
 name: string | null,

@@ -76,8 +76,10 @@ pub struct OwnCall {
     pub mark_stamp: u64,
     pub replies: Vec<Print>,
     pub pursuit: Pursuit,
-    #[serde(deserialize_with = "timing_if_stored")]
+    #[serde(deserialize_with = "if_stored")]
     pub timing: Timing,
+    #[serde(deserialize_with = "if_stored")]
+    pub is_signed: bool,
 }
 
 /// What times a call.
@@ -90,8 +92,8 @@ pub struct Timing {
 }
 
 /// The record of an earlier release ends before it.
-fn timing_if_stored<'de, D: Deserializer<'de>>(rest: D) -> Result<Timing, D::Error> {
-    Ok(Timing::deserialize(rest).unwrap_or_default())
+fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// What a caller's app needs to see a call through to a person.

@@ -1,7 +1,7 @@
 //! The bytes of calls, and of the *letters* about them that pass between callers and dispatchers.
 
 use bytes::Bytes;
-use harbor_bundle::{Call, Class, Mailbox};
+use harbor_bundle::{Call, Class, Mailbox, ResidentKey, Signature};
 use harbor_calls::{Initials, Marks};
 use harbor_region::{Node, NodeId, Position};
 use serde::de::DeserializeOwned;
@@ -23,6 +23,8 @@ const SHARED: u8 = 0x07;
 /// Above the five flags. The highest value says that the true one follows.
 const REPEAT_SHIFT: u32 = 5;
 const LONG_REPEAT: u32 = 7;
+/// The same, with a signature behind it. Only the earlier form has nonces this small.
+const SIGNED: u32 = 6;
 
 /// A step is at most 11 m.
 const STEPS_A_DEGREE: f64 = 1e4;
@@ -66,6 +68,8 @@ pub struct CallText {
     pub name: Option<String>,
     pub position: Option<Fix>,
     pub follows: Option<CallId>,
+    /// Of the [statement](Self::statement), by the key on its caller's card.
+    pub signature: Option<(ResidentKey, Signature)>,
     pub words: Body,
 }
 
@@ -328,10 +332,12 @@ impl CallText {
             self.follows.is_some(),
         ];
         let flags = flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
-        let mut bytes = vec![flags | (self.nonce.min(LONG_REPEAT) << REPEAT_SHIFT) as u8];
-        if self.nonce >= LONG_REPEAT {
+        let repeat = if self.signature.is_some() { SIGNED } else { self.nonce.min(LONG_REPEAT) };
+        let mut bytes = vec![flags | (repeat << REPEAT_SHIFT) as u8];
+        if self.signature.is_some() || repeat == LONG_REPEAT {
             put(&mut bytes, &self.nonce);
         }
+        self.signature.iter().for_each(|signature| put(&mut bytes, signature));
         bytes.extend(self.written.encode());
         self.gateway.iter().for_each(|gateway| put(&mut bytes, gateway));
         self.name.iter().for_each(|name| put(&mut bytes, name));
@@ -346,14 +352,26 @@ impl CallText {
         bytes
     }
 
+    /// It has all that makes the call's id, so no dispatcher can make a new call of one that was signed.
+    pub fn statement(&self, caller: Mailbox) -> Vec<u8> {
+        encode(&("harbor signed call 1", caller, self.nonce, self.written.encode(), self.words.packed()))
+    }
+
+    pub fn signer(&self, caller: Mailbox) -> Option<ResidentKey> {
+        let (key, signature) = self.signature?;
+        key.signed(&self.statement(caller), signature).then_some(key)
+    }
+
     pub fn decode(mut bytes: &[u8], form: u64) -> Result<Self, Discard> {
         let bytes = &mut bytes;
         let flags: u8 = take(bytes)?;
         let has = |bit: u8| flags >> bit & 1 == 1;
         let repeat = u32::from(flags) >> REPEAT_SHIFT;
+        let is_signed = repeat == SIGNED && form != Self::EARLIER;
         let text = Self {
             form,
-            nonce: if repeat == LONG_REPEAT { take(bytes)? } else { repeat },
+            nonce: if is_signed || repeat == LONG_REPEAT { take(bytes)? } else { repeat },
+            signature: is_signed.then(|| take(bytes)).transpose()?,
             is_walk_up: has(0),
             written: Written::take(bytes)?,
             gateway: has(1).then(|| take(bytes)).transpose()?,

@@ -313,6 +313,24 @@ fn one_that_waited_for_a_node_says_when_it_was_written_and_expires_only_after_it
 }
 
 #[test]
+fn the_longest_words_and_name_leave_room_for_a_signature() {
+    for before in [Outlook::Fast, BUSY] {
+        let mut world = county(before);
+        let noise = Vec::from_iter((0..199u32).map(|n| (n * n * 37 % 251) as u8));
+        let words = Body::pack(Class::Emergency, &noise);
+        let now = world.now;
+        world.apps[A].signed_call(now, CallDraft { words, name: "é".repeat(99), ..draft(1, "") }).unwrap();
+        world.pump(A);
+        let call = world.take_one();
+        let mut everywhere = Call::of(&call.envelope).unwrap();
+        everywhere.note_tried(255);
+        assert!(everywhere.readdress(&call.envelope, call.envelope.to).is_within_limits());
+        world.hand(DAY, &call);
+        assert_eq!(shown(&world, DAY)[0].sender, Some(world.apps[A].card().key));
+    }
+}
+
+#[test]
 fn nothing_altered_opens_and_the_largest_call_fits_at_every_step() {
     for before in [Outlook::Fast, BUSY] {
         let mut world = county(before);

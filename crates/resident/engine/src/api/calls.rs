@@ -39,6 +39,8 @@ pub struct Call {
     pub clock_ahead_ms: i64,
     /// The store's revision when its marks last changed, or 0.
     pub marked_revision: i64,
+    /// At a desk, the key on the caller's card, if they signed the call. It is then in that conversation too.
+    pub sender: Option<String>,
     /// The caller's own word, if they chose to give it.
     pub name: Option<String>,
     /// The same.

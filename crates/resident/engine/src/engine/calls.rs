@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CallDraft, CallId, Draft, MessageId, ShownCall};
+use harbor_client::{Body, CallDraft, CallId, Client, Draft, MessageId, ShownCall};
 use harbor_region::NodeId;
 
 use super::Engine;
@@ -18,6 +18,14 @@ use crate::{party, places};
 const HOLDERS_TIME: Duration = Duration::from_secs(75);
 /// As long as a caller listens for a dispatcher's word.
 const CALLERS_MEMORY: Duration = Duration::from_secs(14 * 86_400);
+
+/// The most that a call says of who makes it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tells {
+    Nothing,
+    Name,
+    NameAndKey,
+}
 
 impl Engine {
     /// Gives the client and the store the plan. Call it whenever the plan or the client is new.
@@ -83,11 +91,19 @@ impl Engine {
         Ok(self.store.message_labelled(label)?)
     }
 
-    /// It is a call, unless the plan was signed before there were calls.
+    /// It is a call, unless the plan was signed before there were calls. As any text does, it tells its readers whose card
+    /// it is from, but not if the resident keeps their name from the desks.
     pub(super) fn text_desks(&mut self, label: Label, words: &str) -> Result<Vec<Message>, Problem> {
         let (me, region) = self.viewer()?;
         if region.plan.call_key().is_some() {
-            return self.call(label, words, self.shares_name != Some(false), None).map(Vec::from_iter);
+            if self.store.message_labelled(label)?.is_none() {
+                let words = pack(&Content::Emergency(words.into()), false)?;
+                let with_name = self.shares_name != Some(false);
+                self.share_name(with_name)?;
+                let tells = if with_name { Tells::NameAndKey } else { Tells::Nothing };
+                self.place_call(label, words, tells, None, self.open_call_of_kind(with_name)?)?;
+            }
+            return Ok(Vec::from_iter(self.store.message_labelled(label)?));
         }
         let (desks, mut messages) =
             (region.desks_for(me, self.network.gateway().unwrap_or(me.home)), Vec::new());
@@ -110,15 +126,18 @@ impl Engine {
         position: Option<Degrees>,
     ) -> Result<(), Problem> {
         let with_name = with_name && self.shares_name == Some(true);
-        // Words that followed a call of the other kind would put a name to one that has none.
-        let open =
-            self.open_call()?.filter(|(_, first)| !first.is_follow_up && first.name.is_some() == with_name);
-        self.place_call(label, words, with_name, position, open)
+        let tells = if with_name { Tells::Name } else { Tells::Nothing };
+        self.place_call(label, words, tells, position, self.open_call_of_kind(with_name)?)
+    }
+
+    /// Words that followed a call of the other kind would put a name to one that has none.
+    fn open_call_of_kind(&self, with_name: bool) -> Result<Option<(Label, Call)>, Problem> {
+        Ok(self.open_call()?.filter(|(_, first)| !first.is_follow_up && first.name.is_some() == with_name))
     }
 
     /// They follow the latest call, unless that is over.
     pub(super) fn add_to_call(&mut self, label: Label, content: &Content) -> Result<(), Problem> {
-        self.place_call(label, short_words(content, false)?, true, None, self.open_call()?)
+        self.place_call(label, short_words(content, false)?, Tells::Name, None, self.open_call()?)
     }
 
     /// The label of the call that more words would follow, and that call.
@@ -135,16 +154,19 @@ impl Engine {
         &mut self,
         label: Label,
         words: Body,
-        may_name: bool,
+        tells: Tells,
         position: Option<Degrees>,
         follows: Option<(Label, Call)>,
     ) -> Result<(), Problem> {
         self.take_back_identity()?;
-        let is_nameless = !may_name || follows.as_ref().is_some_and(|(_, first)| first.name.is_none());
+        let is_nameless =
+            tells == Tells::Nothing || follows.as_ref().is_some_and(|(_, first)| first.name.is_none());
         let name = if is_nameless { String::new() } else { self.name_for_desks() };
         let (now, follows, (client, region)) = (self.now, follows.map(|(first, _)| first), self.resident()?);
         let position = position.and_then(|degrees| places::spot(&region.plan.region, degrees));
-        client.call(
+        let call = if tells == Tells::NameAndKey { Client::signed_call } else { Client::call };
+        call(
+            client,
             now,
             CallDraft { id: label.into(), words, name, position, follows: follows.map(MessageId::from) },
         )?;
@@ -271,6 +293,7 @@ impl Engine {
         let shown = ShownCall {
             call,
             follows: None,
+            sender: None,
             caller: party::number_of(&card.key),
             name: shown.name,
             position: shown.position.map(places::spot_of),

@@ -11,7 +11,7 @@ use harbor_region::NodeId;
 use super::events::Place as Line;
 use super::order::PLACE;
 use super::{Revisions, Spelt, Store};
-use crate::api::{Call, Label, Mark, Place, Stage, State};
+use crate::api::{Call, Label, Mark, Message, Place, Stage, State};
 use crate::{party, places};
 
 /// Two words of one moment may be dated this far apart.
@@ -202,6 +202,7 @@ impl Store {
         let call = Call {
             stage: Stage::Shown,
             is_follow_up: shown.follows.is_some(),
+            sender: shown.sender.map(|key| hex::encode(key.0)),
             name: shown.name.as_deref().map(one_line),
             position: self.place(shown.position),
             gateway,
@@ -210,6 +211,21 @@ impl Store {
             ..Call::default()
         };
         self.edit_call(id, |blank| *blank = call)
+    }
+
+    /// A signed call is among its caller's lines, and is also listed with the mail from their card.
+    pub(super) fn add_signed_calls(
+        &self,
+        key: &ResidentKey,
+        lines: &mut Vec<Message>,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> rusqlite::Result<()> {
+        let clause = "id IN (SELECT id FROM message INDEXED BY message_by_call
+            WHERE call_id IS NOT NULL AND call ->> 'sender' = ?)";
+        let calls = self.messages_where(clause, [hex::encode(key.0)])?;
+        lines.extend(calls.into_iter().filter(|call| is_wanted(&call.place)));
+        lines.sort_by(|a, b| a.place.cmp(&b.place));
+        Ok(())
     }
 
     /// Words may come in any order, so each new one goes above the first that was written after it.

@@ -36,6 +36,7 @@ impl Store {
         let mut messages = self.messages_where(&clause, (hex::encode(key.0), &before, count as i64))?;
         messages.reverse();
         self.add_shared_gaps(key, &mut messages, |place| *place < *before)?;
+        self.add_signed_calls(key, &mut messages, |place| *place < *before)?;
         Ok(messages.split_off(messages.len().saturating_sub(count)))
     }
 
@@ -44,13 +45,15 @@ impl Store {
         let first = self.place_of(first)?;
         let mut messages = self.messages_where(&clause, (hex::encode(key.0), &first, PAGE_ROWS as i64))?;
         self.add_shared_gaps(key, &mut messages, |place| *place >= *first)?;
+        self.add_signed_calls(key, &mut messages, |place| *place >= *first)?;
         messages.truncate(PAGE_ROWS);
         Ok(messages)
     }
 
     pub fn changes(&self, key: Option<ResidentKey>, after: i64) -> rusqlite::Result<Vec<Message>> {
         let clause = format!(
-            "revision > ?1 AND (?2 IS NULL OR +{THREAD} = ?2 OR instr(awaited_in, ?2)) ORDER BY revision LIMIT ?3"
+            "revision > ?1 AND (?2 IS NULL OR +{THREAD} = ?2 OR instr(awaited_in, ?2) OR call ->> 'sender' = ?2)
+            ORDER BY revision LIMIT ?3"
         );
         let params =
             (self.known_revision(after)?.max(0), key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64);

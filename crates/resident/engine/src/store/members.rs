@@ -119,7 +119,9 @@ impl Store {
         use State::{Discarded, Elsewhere, Missing, Pending, Restored};
         let contact = hex::encode(key.0);
         Ok(match line.state {
-            _ if line.contact == contact => line,
+            _ if line.contact == contact || line.call.as_ref().is_some_and(|call| call.sender.is_some()) => {
+                line
+            }
             Pending | Missing | Elsewhere | Discarded | Restored => {
                 Message { group: Some(self.group_line(&contact, line.contact, line.id)?), contact, ..line }
             }

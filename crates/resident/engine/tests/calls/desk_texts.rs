@@ -87,3 +87,28 @@ fn a_removed_dispatcher_reads_no_emergency_text_that_a_node_held() {
     county.run_s(5);
     assert!(county.shown(maria, "help").is_none(), "a removed dispatcher has read it");
 }
+
+#[test]
+fn a_desk_finds_one_in_its_senders_conversation_unless_she_keeps_her_name_back() {
+    let mut county = County::new(REGION);
+    let [maria, ana] = [("Maria", HALL), ("Ana", QUAY)].map(|it| county.settle(it.0, it.1));
+    county.list(maria);
+    county.begin();
+    let to_desks = |label, words: &str| Command::TextDesks { label: Label(label), words: words.into() };
+    county.ask::<Vec<Message>>(ana, to_desks(-1, "by script")).unwrap();
+    county.run_s(5);
+    let content = Content::Emergency("by name".into());
+    county.ask::<Message>(ana, Command::Send { contact: "Maria".into(), label: Label(-2), content }).unwrap();
+    county.call_as(ana, "by the button", true);
+    county.call_as(ana, "secret", false);
+    county.ask::<Vec<Message>>(ana, to_desks(-3, "secret too")).unwrap();
+    county.run_s(5);
+    assert_eq!(county.log(maria).len(), 5);
+
+    let contact = county.shown(maria, "by name").unwrap().contact;
+    let list = Command::Messages { contact: contact.clone(), before: None };
+    for command in [list, Command::Changes { contact: Some(contact), after: 0 }] {
+        let lines: Vec<Message> = county.ask(maria, command).unwrap();
+        assert_eq!(Vec::from_iter(lines.into_iter().filter_map(|it| it.text)), ["by script", "by name"]);
+    }
+}

@@ -31,7 +31,16 @@ pub(super) fn deadline(call: &OwnCall, now: &Readings) -> Option<Instant> {
 
 impl<S: Storage> Client<S> {
     /// Makes one call, with or without a node. Events tell what becomes of it.
-    pub fn call(&mut self, now: Instant, mut draft: CallDraft) -> Result<(), Error> {
+    pub fn call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
+        self.make_call(now, draft, false)
+    }
+
+    /// The same, and for 96 more bytes it proves to the desks whose card it is from.
+    pub fn signed_call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
+        self.make_call(now, draft, true)
+    }
+
+    fn make_call(&mut self, now: Instant, mut draft: CallDraft, is_signed: bool) -> Result<(), Error> {
         if !self.can_call() {
             return Err(Error::NoDesk);
         }
@@ -62,6 +71,7 @@ impl<S: Storage> Client<S> {
                 ..Pursuit::default()
             },
             timing: Timing::default(),
+            is_signed,
         };
         self.add_call(call);
         self.tell(CallEvent::Queued { draft, at: now });

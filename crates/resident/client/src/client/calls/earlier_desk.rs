@@ -64,6 +64,7 @@ fn a_caller_who_gets_it_back_under_both_ids_has_it_once() -> Result<(), Error> {
         desk.retell(
             NOW,
             ShownCall {
+                sender: None,
                 call: ids[1],
                 follows: None,
                 caller: 1,

@@ -172,6 +172,7 @@ impl<S: Storage> Client<S> {
             follows: first.map(|first| first.draft.id),
         };
         self.add_call(OwnCall {
+            is_signed: text.signature.is_some(),
             draft: draft.clone(),
             pressed: at,
             written: None,

@@ -62,6 +62,7 @@ impl<S: Storage> Client<S> {
             name: Some(super::enrolment::cut_short(&name.unwrap_or_default()).to_owned()),
             position: position.map(Fix::on_grid),
             follows: None,
+            signature: None,
             words,
         };
         let plain = [wire::encode(&Retold { call, mailbox, secret, caller }), text.encode()].concat();

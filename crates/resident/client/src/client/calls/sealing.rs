@@ -5,7 +5,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
+use bytes::Bytes;
+use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey, Signature};
 use harbor_region::Position;
 
 use super::{CALL, Client};
@@ -27,6 +28,23 @@ struct Opening {
     secret: Secret,
     /// What a desk takes the name to be if the call has none.
     implied_name: Option<String>,
+}
+
+impl Opening {
+    /// With a signature and the longest words, the name may have to be cut short. After that the signature goes.
+    fn seal(&self, mut text: CallText) -> Bytes {
+        loop {
+            let plain = [&self.address[..], &text.encode()].concat();
+            let sealed = Key::derive(&self.secret, CALL).seal_loose(&self.header, text.form, &plain);
+            if sealed.len() <= Call::LARGEST_SEALED_BYTES || text.signature.is_none() {
+                return sealed;
+            }
+            match text.name.as_mut().filter(|name| name.chars().count() > 1) {
+                Some(name) => _ = name.pop(),
+                None => text.signature = None,
+            }
+        }
+    }
 }
 
 fn nonce_from(bytes: [u8; 4]) -> u32 {
@@ -74,9 +92,12 @@ impl<S: Storage> Client<S> {
                     text.form = CallText::RESTORED;
                 }
                 call.timing.is_dated = matches!(text.written, Written::Whole(_));
-                let plain = [&opening.address[..], &text.encode()].concat();
-                let sealed =
-                    Key::derive(&opening.secret, CALL).seal_loose(&opening.header, text.form, &plain);
+                if call.is_signed {
+                    let statement = text.statement(client.card().mailbox());
+                    text.signature =
+                        Some((client.card().key, Signature::sign(&client.identity.signing, &statement)));
+                }
+                let sealed = opening.seal(text.clone());
                 let id = CallId::of(client.card().mailbox(), &text, &sealed[opening.header.len()..]);
                 let words_bytes = call.draft.words.packed().len();
                 client.stats.spend(Purpose::Text, words_bytes);
@@ -150,6 +171,7 @@ impl<S: Storage> Client<S> {
             name: Some(draft.name.clone()).filter(|name| implied_name != Some(name)),
             position: draft.position.map(|spot| Fix::of(spot, call.pursuit.origin.or(self.origin()))),
             follows: self.followed_by(call).and_then(|earlier| Some(earlier.sealed.as_ref()?.call)),
+            signature: None,
             words: draft.words.clone(),
         }
     }

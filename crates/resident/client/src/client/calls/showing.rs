@@ -110,6 +110,7 @@ impl<S: Storage> Client<S> {
         self.tell(CallEvent::Shown(Box::new(ShownCall {
             call: *id,
             follows: text.follows,
+            sender: text.signer(*mailbox),
             caller,
             name: name.filter(|name| !name.is_empty()),
             position: text.position.and_then(|fix| fix.spot(self.origin(), self.node(gateway))),
