@@ -10,8 +10,8 @@ use harbor_store::{Config, MemoryDisk, Store};
 
 use crate::rig::{Manner, Rig, WIFI, region};
 
-#[test]
-fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
+/// The near dispatcher, a resident with her hint, the far dispatcher and a caller, and a call for the near one.
+fn desk_with_twin() -> (Rig, [usize; 4], Envelope) {
     let settle = |rig: &mut Rig| (rig.twins(0), rig.resident(1), rig.resident(0));
     let mut first = Rig::line(&[64; 2]);
     let ((near, _), far, _) = settle(&mut first);
@@ -25,16 +25,48 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
 
     let mut rig = Rig::new(region);
     let ((near, twin), far, caller) = settle(&mut rig);
+    let (to, sealed) = (rig.apps[near].key().mailbox(NodeId(0)), vec![Call::TICKETED; 40].into());
+    (
+        rig,
+        [near, twin, far, caller],
+        Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed },
+    )
+}
+
+fn has_call(rig: &Rig, who: usize) -> bool {
+    rig.apps[who].deliveries().iter().any(|it| Call::of(&it.envelope).is_some())
+}
+
+#[test]
+fn a_call_that_a_desks_twin_declines_goes_on_only_if_its_dispatcher_does_not_take_it() {
+    let cases =
+        [(Manner::Greedy, false), (Manner::Honest, false), (Manner::Silent, false), (Manner::Silent, true)];
+    for ((manner, leaves), origin) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let (mut rig, [near, twin, far, caller], call) = desk_with_twin();
+        rig.apps[near].manner = manner;
+        rig.attach(caller, origin);
+        rig.submit(caller, &call, None, false);
+        rig.run_s(1);
+        if leaves {
+            rig.detach(near);
+        }
+        rig.run_s(20);
+        assert!(has_call(&rig, twin));
+        assert_eq!(has_call(&rig, far), manner != Manner::Greedy, "from node {origin}, she leaves: {leaves}");
+    }
+}
+
+#[test]
+fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
+    let (mut rig, [near, twin, far, caller], call) = desk_with_twin();
     rig.wipe(0);
     rig.run_s(10);
     [near, twin, far].into_iter().for_each(|app| rig.apps[app].manner = Manner::Greedy);
     rig.attach(twin, 0);
     rig.attach(caller, 1);
-    let (to, sealed) = (rig.apps[near].key().mailbox(NodeId(0)), vec![Call::TICKETED; 40].into());
-    let call = Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed };
     rig.submit(caller, &call, None, false);
     rig.run_s(2);
-    assert!(rig.apps[far].deliveries().iter().any(|it| Call::of(&it.envelope).is_some()));
+    assert!(has_call(&rig, far));
     rig.release(caller, call.id());
     rig.attach(near, 0);
     assert_eq!(rig.apps[near].copies_of(&call), 1);
