@@ -160,17 +160,7 @@ impl Apps {
 
     /// A dispatcher who is revoked, or whose plan is older than the caller's, can't open it. Its origin sets aside
     /// what an app has declined, so there no later look would find it stranded.
-    pub(super) fn handle_declined<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        resident: Sender,
-        key: Key,
-        entry: &Entry,
-    ) {
-        // A resident who only shares the desk's hint declines every call, and the dispatcher's own answer is yet to come.
-        if !self.may_take(cx, resident, key, entry) && is_staffed(cx, entry.to) {
-            return;
-        }
+    pub(super) fn handle_declined<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
         let Some(mut held) = self.calls.held.remove(&key) else { return };
         if held.fingerprint == entry.fingerprint && held.is_due(cx.now, true) {
             self.try_next_desk(cx, key, &mut held);
@@ -314,7 +304,7 @@ fn is_here<D>(cx: &Context<D>, desk: &Desk) -> bool {
     cx.directory.claimants(Mailbox::of(desk)).any(|it| it.id == dispatcher(desk) && it.app.is_some())
 }
 
-fn owners<'a, D>(cx: &'a Context<D>, mailbox: Mailbox) -> impl Iterator<Item = &'a Desk> {
+pub(super) fn owners<'a, D>(cx: &'a Context<D>, mailbox: Mailbox) -> impl Iterator<Item = &'a Desk> {
     cx.routes.graph().plan().region.desks.iter().filter(move |desk| Mailbox::of(desk) == mailbox)
 }
 

@@ -322,7 +322,7 @@ impl Apps {
             let is_taken = is_taken && self.may_take(cx, resident, offer.key, &entry);
             cx.custody.offers_mut().serve(offer.key, resident, is_taken);
             if !is_taken {
-                self.handle_declined(cx, resident, offer.key, &entry);
+                self.handle_declined(cx, offer.key, &entry);
             }
             self.close_round(cx, offer.key, &entry);
         }

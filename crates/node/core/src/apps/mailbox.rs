@@ -13,10 +13,11 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::Apps;
+use super::calls::{dispatcher, owners};
 use super::search::{SEARCH_TIME, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Place, Role, Second, Stage};
-use crate::whereabouts::{Claimant, Directory, Whereabouts, detours};
+use crate::whereabouts::{Claimant, Whereabouts, detours};
 
 /// A term is up to the bundle's age, within these limits. So nodes that disagree pass it ever less often.
 const TERMS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4 * 3600)];
@@ -31,7 +32,7 @@ const NEWS_SPREADS: Duration = Duration::from_secs(60);
 impl Apps {
     /// Deals with a bundle that is bound for this node.
     pub fn receive<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
-        let claimants: Vec<_> = claimants_of(cx.directory, entry).collect();
+        let claimants = claimants_of(cx, key, entry);
         let (keeper, stage) = (keeper(cx, entry), entry.course.stage);
         let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted);
         let is_staying = claimants.iter().any(|claimant| claimant.at == cx.me);
@@ -93,7 +94,7 @@ impl Apps {
             Place::Visiting(until) => {
                 cx.custody.review_at(until);
                 until <= cx.custody.clock.second(cx.now)
-                    || has_news && (is_elsewhere(cx, entry) || has_left_unserved(cx, key, entry))
+                    || has_news && (is_elsewhere(cx, key, entry) || has_left_unserved(cx, key, entry))
                     || has_new_routes && entry.course.stage == Stage::Open && {
                         let keeper = keeper(cx, entry);
                         cx.routes.reaches(keeper)
@@ -102,8 +103,8 @@ impl Apps {
             _ if has_news || has_new_routes => keeper(cx, entry) != cx.me,
             _ => return,
         };
-        let claimants: Vec<_> =
-            claimants_of(cx.directory, entry).filter(|_| has_news || entry.place == Place::Mailbox).collect();
+        let claimants =
+            if has_news || entry.place == Place::Mailbox { claimants_of(cx, key, entry) } else { Vec::new() };
         if leaves && is_spare(entry) {
             cx.custody.discard(key);
         } else if leaves {
@@ -141,25 +142,27 @@ impl Apps {
 
     /// Lets go of a bundle, or passes it to its keeper, if no claimant here is still owed a turn.
     pub(super) fn close_round<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        let claimants = claimants_of(cx, key, entry);
         let Some(round) = cx.custody.offers().round(key) else { return };
         let is_keeper =
             cx.custody.index.get(key).is_some_and(|entry| !matches!(entry.place, Place::Visiting(_)));
         let (mut owed_here, mut owed_elsewhere) = (false, false);
-        for claimant in cx.directory.claimants(entry.to).filter(|it| !round.served.contains(&it.id)) {
+        for claimant in claimants.iter().filter(|it| !round.served.contains(&it.id)) {
             *(if is_keeper || claimant.at == cx.me { &mut owed_here } else { &mut owed_elsewhere }) = true;
         }
         let is_repeated = matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt);
+        let is_placed = round.placed;
         let is_done = match entry.course.stage {
             _ if owed_here => return,
             // No second copy will come to give them another turn, unless repair sends this one.
-            _ if is_keeper => round.placed || entry.role == Role::OwnMessage,
+            _ if is_keeper => is_placed || entry.role == Role::OwnMessage,
             _ if !is_repeated && has_left_unserved(cx, key, entry) => false,
             // The keeper has served the others.
             Stage::Copy => true,
             // Its owner may be one whom the keeper has yet to hear of. But repair replaces what travels with
             // receipts, much of which no app can open any more.
-            Stage::Forwarded => round.placed || is_repeated,
-            Stage::Open | Stage::Hinted => round.placed && !owed_elsewhere,
+            Stage::Forwarded => is_placed || is_repeated,
+            Stage::Open | Stage::Hinted => is_placed && !owed_elsewhere,
         };
         if is_done && cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_some() {
             cx.custody.let_go_once_durable(key);
@@ -183,9 +186,10 @@ fn renew_term<D: Disk>(cx: &mut Context<D>, whereabouts: &mut Whereabouts, key: 
     if !is_due || keeper(cx, entry) == cx.me {
         return *entry;
     }
-    let is_awaited = |it: &Claimant| it.at == cx.me && !cx.custody.offers().has_served(key, it.id);
+    let mut awaited = claimants_of(cx, key, entry);
+    awaited.retain(|it| it.at == cx.me && !cx.custody.offers().has_served(key, it.id));
     let mut place = entry.place;
-    for visitor in claimants_of(cx.directory, entry).filter(is_awaited).collect::<Vec<_>>() {
+    for visitor in awaited {
         whereabouts.check_with_keeper(cx, visitor.id, entry.to.home);
         place = Place::Visiting(term_end(second, entry, true));
     }
@@ -196,33 +200,41 @@ fn renew_term<D: Disk>(cx: &mut Context<D>, whereabouts: &mut Whereabouts, key: 
 /// A dispatcher who is abroad is off shift, as no gateway there could move a call on from her.
 fn can_follow<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, at: NodeId) -> bool {
     let may_be_barred = at.is_abroad() && !entry.to.home.is_abroad() && entry.marks.is_emergency();
-    cx.routes.takes(cx.now, at, entry.needs_disk())
-        && !(may_be_barred
-            && cx.custody.bundle(cx.now, key).is_some_and(|it| Call::of(&it.envelope).is_some()))
+    cx.routes.takes(cx.now, at, entry.needs_disk()) && !(may_be_barred && is_call(cx, key))
 }
 
-/// A batch of notes that waits for its home is no resident's mail.
-fn claimants_of(directory: &Directory, entry: &Entry) -> impl Iterator<Item = Claimant> {
-    directory.claimants(entry.to).filter(|_| entry.role != Role::Note)
+/// A batch of notes that waits for its home is no resident's mail. The plan says whose a call is, and one that waited for
+/// anybody else would be sent on to the next desk.
+fn claimants_of<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Vec<Claimant> {
+    let all = Vec::from_iter(cx.directory.claimants(entry.to).filter(|_| entry.role != Role::Note));
+    if all.len() < 2 || !entry.marks.is_emergency() {
+        return all;
+    }
+    let is_listed = |it: &Claimant| owners(cx, entry.to).any(|desk| dispatcher(desk) == it.id);
+    let dispatchers = Vec::from_iter(all.iter().copied().filter(is_listed));
+    if !dispatchers.is_empty() && is_call(cx, key) { dispatchers } else { all }
+}
+
+fn is_call<D: Disk>(cx: &mut Context<D>, key: Key) -> bool {
+    cx.custody.bundle(cx.now, key).is_some_and(|it| Call::of(&it.envelope).is_some())
 }
 
 /// A spare waits for one who has yet to be heard of.
-fn is_elsewhere<D>(cx: &Context<D>, entry: &Entry) -> bool {
-    let mut claimants = claimants_of(cx.directory, entry).peekable();
-    (claimants.peek().is_some() || !is_spare(entry)) && claimants.all(|claimant| claimant.at != cx.me)
+fn is_elsewhere<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    let claimants = claimants_of(cx, key, entry);
+    (!claimants.is_empty() || !is_spare(entry)) && claimants.iter().all(|claimant| claimant.at != cx.me)
 }
 
 /// Whether the keeper may have sent it here for one who has since moved on, while another of that mailbox has stayed.
-fn has_left_unserved<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> bool {
-    let has_left = |it: Claimant| {
-        it.at != cx.me
-            && cx.directory.get(it.id).is_some_and(|known| known.since.is_some())
-            && !cx.custody.offers().has_served(key, it.id)
-    };
+fn has_left_unserved<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     matches!(entry.course.stage, Stage::Forwarded | Stage::Copy)
         && entry.to.home != cx.me
         && !is_spare(entry)
-        && claimants_of(cx.directory, entry).any(has_left)
+        && claimants_of(cx, key, entry).iter().any(|it| {
+            it.at != cx.me
+                && cx.directory.get(it.id).is_some_and(|known| known.since.is_some())
+                && !cx.custody.offers().has_served(key, it.id)
+        })
 }
 
 fn keeper<D>(cx: &mut Context<D>, entry: &Entry) -> NodeId {

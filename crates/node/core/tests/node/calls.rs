@@ -38,21 +38,26 @@ fn has_call(rig: &Rig, who: usize) -> bool {
 }
 
 #[test]
-fn a_call_that_a_desks_twin_declines_goes_on_only_if_its_dispatcher_does_not_take_it() {
+fn wherever_a_desks_twin_is_a_call_goes_on_only_if_its_dispatcher_does_not_take_it() {
     let cases =
         [(Manner::Greedy, false), (Manner::Honest, false), (Manner::Silent, false), (Manner::Silent, true)];
     for ((manner, leaves), origin) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
-        let (mut rig, [near, twin, far, caller], call) = desk_with_twin();
-        rig.apps[near].manner = manner;
-        rig.attach(caller, origin);
-        rig.submit(caller, &call, None, false);
-        rig.run_s(1);
-        if leaves {
-            rig.detach(near);
+        for twin_at in [Some(0), Some(1), None] {
+            let (mut rig, [near, twin, far, caller], call) = desk_with_twin();
+            rig.apps[near].manner = manner;
+            rig.detach(twin);
+            twin_at.into_iter().for_each(|node| rig.attach(twin, node));
+            rig.attach(caller, origin);
+            rig.run_s(5);
+            rig.submit(caller, &call, None, false);
+            rig.run_s(1);
+            if leaves {
+                rig.detach(near);
+            }
+            rig.run_s(20);
+            assert!(has_call(&rig, near));
+            assert_eq!(has_call(&rig, far), manner != Manner::Greedy, "{origin}, {leaves}, {twin_at:?}");
         }
-        rig.run_s(20);
-        assert!(has_call(&rig, twin));
-        assert_eq!(has_call(&rig, far), manner != Manner::Greedy, "from node {origin}, she leaves: {leaves}");
     }
 }
 
