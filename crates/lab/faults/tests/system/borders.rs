@@ -2,7 +2,7 @@
 
 use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, DiskState, StartDisk};
+use harbor_scenario::{Action, DiskState, ResidentId, StartDisk};
 use harbor_sim::Outcome;
 
 use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
@@ -245,11 +245,12 @@ fn a_county_between_that_is_wiped_or_destroyed_loses_nothing_though_the_sender_h
 }
 
 #[test]
-#[should_panic(expected = "unshown is 1")]
-fn known_issue_an_evacuees_notes_go_round_a_county_that_passes_nothing_on() {
-    let mut story = county_between();
-    story.go(5, CAI, 0);
-    story.go(1000, ANN, 3);
-    story.send(2000, [CAI, ANN], 60);
-    story.play(24 * HOUR_S, &["unshown=0"]);
+fn an_evacuees_notes_and_her_mail_go_round_a_county_that_passes_nothing_on() {
+    for writer_at in [0, 4] {
+        let mut story = county_between();
+        story.crowd = vec![writer_at];
+        story.go(1000, ANN, 3);
+        story.send(2000, [ResidentId(3), ANN], 60);
+        story.play(24 * HOUR_S, &SETTLED);
+    }
 }

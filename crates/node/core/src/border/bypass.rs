@@ -1,17 +1,18 @@
 //! Ways round a county that takes mail and doesn't pass it on.
 //!
-//! Nothing shows which county that is, or that there is one. So an origin's further copies leave out each in turn.
+//! Nothing shows which county that is, or that there is one. So an origin's further copies leave out each in turn,
+//! and an evacuee's shelter and keeper leave out one by lot.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, Instant, Lane, Standing, Trail};
 use harbor_region::{CountyCode, NodeId};
-use harbor_routing::Journey;
+use harbor_routing::{Exit, Journey};
 use harbor_store::{Disk, Key};
 
 use crate::context::Context;
-use crate::custody::{Entry, Role};
+use crate::custody::{Entry, Role, Stage};
 use crate::transit::journey;
 
 /// An app that is attached makes its receipt within this.
@@ -27,6 +28,13 @@ pub fn bypass<D: Disk>(cx: &mut Context<D>, entry: &Entry, journey: Journey) -> 
     let is_late = entry.age(cx.custody.clock.second(cx.now)) >= entry.lifetime.pace() / 3;
     let may_take_air = entry.lane != Lane::Bulk && (is_late || cx.routes.quiet_since().is_some());
     (exit.is_fast || may_take_air).then_some((exit.guest, exit.trail))
+}
+
+/// A way round one of the counties between, if it takes no air that other mail wants.
+pub fn way_round_by_lot<D>(cx: &mut Context<D>, journey: Journey) -> Option<Exit> {
+    let between = Some(cx.routes.counties_between(cx.now, journey)).filter(|it| !it.is_empty())?;
+    let exit = cx.routes.exit_without(cx.now, journey, between[cx.ties.draw() as usize % between.len()])?;
+    (exit.is_fast || journey.lane != Lane::Bulk && cx.routes.quiet_since().is_some()).then_some(exit)
 }
 
 /// The counties that a further copy has just come round, to someone who is attached here. They may drop its receipt too.
@@ -45,14 +53,29 @@ impl Doubts {
     }
 
     /// Sends a resident's receipt round such a county, once it has left the usual way. So a false trail diverts nothing.
+    /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg.
     pub fn send_again<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
-        self.0.retain(|_, until| cx.now < *until);
-        let is_first = entry.role == Role::OwnReceipt && entry.trail.dead_ends[0].is_none();
-        let journey = (is_first && !self.0.is_empty()).then(|| journey(cx, key, entry))?;
-        let county =
-            cx.routes.counties_between(cx.now, journey).into_iter().find(|it| self.0.contains_key(it))?;
-        cx.custody.set_trail(key, cx.routes.exit_without(cx.now, journey, county)?.trail);
+        (entry.course.target.is_abroad() && entry.trail.dead_ends[0].is_none()).then_some(())?;
+        let journey = journey(cx, key, entry);
+        let exit = match entry.role {
+            Role::OwnReceipt => self.way_round(cx, journey)?,
+            _ if is_sent_on_to_evacuee(cx, entry) => way_round_by_lot(cx, journey)?,
+            _ => return None,
+        };
+        let Trail { crossings, brought_by, .. } = entry.trail;
+        cx.custody.set_trail(key, Trail { crossings, brought_by, ..exit.trail });
         cx.custody.requeue(key);
         Some(())
     }
+
+    fn way_round<D>(&mut self, cx: &mut Context<D>, journey: Journey) -> Option<Exit> {
+        self.0.retain(|_, until| cx.now < *until);
+        let between = (!self.0.is_empty()).then(|| cx.routes.counties_between(cx.now, journey))?;
+        cx.routes.exit_without(cx.now, journey, between.into_iter().find(|it| self.0.contains_key(it))?)
+    }
+}
+
+fn is_sent_on_to_evacuee<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
+    (entry.course.stage, entry.standing()) == (Stage::Forwarded, Standing::Repair)
+        && cx.routes.keeper(cx.now, entry.to.home) == Some(cx.me)
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::custody::{Custody, Place};
 use crate::whereabouts;
-pub use bypass::{Doubts, bypass};
+pub use bypass::{Doubts, bypass, way_round_by_lot};
 pub use repeats::Repeats;
 pub use shares::Shares;
 pub use surplus::Surplus;

@@ -16,7 +16,8 @@ use super::abroad::{CROWDED, MOST_PROOFS, encode_proofs, encode_roll};
 use super::batches::{CROWDED_V2, bundle, encode, post};
 use super::crowds::CROWD_TIME;
 use super::inquiries::informant;
-use super::refreshing::Refreshes;
+use super::refreshing::{Refreshes, Visitor};
+use crate::border::way_round_by_lot;
 use crate::context::Context;
 use crate::custody::Sender;
 
@@ -65,6 +66,8 @@ enum Hearer {
     Keeper,
     /// The same whatever the path, for its correction. Gossip catches up only on signed notes.
     KeeperToCheck,
+    /// A keeper abroad, by a way that leaves out a county between.
+    KeeperByBypass,
     /// The node that they visited last, or that is asked about them, unless gossip reaches it. The hint is 1.
     Other(NodeId),
 }
@@ -187,12 +190,15 @@ impl Announcements {
         {
             self.review_entrusted(cx);
         }
-        for (home, id, is_news) in self.refreshes.poll(cx, self.unsent.is_empty()) {
+        for Visitor { id, home, is_news, also_by_bypass } in self.refreshes.poll(cx, self.unsent.is_empty()) {
             // A keeper abroad says whose proofs it lacks, so a border's flap costs only a roll.
             let is_news = is_news && !cx.routes.keeper(cx.now, home).is_some_and(NodeId::is_abroad);
             is_news.then(|| self.warned.remove(&(home, Hearer::Keeper)));
             self.add_for(cx, if is_news { Rank::News } else { Rank::Refresh }, (home, Hearer::Keeper), id);
             self.tell_round(cx, id, home);
+            if also_by_bypass {
+                self.add_for(cx, Rank::Refresh, (home, Hearer::KeeperByBypass), id);
+            }
         }
         while self.next_urgent <= cx.now
             && let Some(audience) = self.unwarned.pop_front()
@@ -232,7 +238,11 @@ impl Announcements {
         let target =
             if let Hearer::Other(node) = hearer { Some(node) } else { cx.routes.keeper(cx.now, home) };
         let is_reached = target.is_some_and(|node| cx.routes.reaches(node));
-        let target = target.filter(|&node| node != cx.me);
+        let needs_bypass = hearer == Hearer::KeeperByBypass;
+        let bypass = target
+            .filter(|_| needs_bypass)
+            .and_then(|target| way_round_by_lot(cx, Journey { target, lane: Lane::Text, sealed_bytes: 0 }));
+        let target = target.filter(|&node| node != cx.me && needs_bypass == bypass.is_some());
         let is_gossiped =
             |id| is_reached && hearer != Hearer::KeeperToCheck && cx.directory.coverage.covers(id);
         let needless = self.unsent.extract_if(first..=last, |&(.., id)| target.is_none() || is_gossiped(id));
@@ -242,9 +252,11 @@ impl Announcements {
         self.entrusted.extend((!ids.is_empty()).then_some(Entrusted { at: cx.now, target, audience, ids }));
         let waiting =
             self.unsent.range(next..=last).chain(self.unsent.range(first..next)).map(|&(.., id)| id);
+        // A reply that asked for her proof would come by the usual way.
+        let proves_unasked = rank == Rank::News || needs_bypass;
         let needs_proof = |id| {
             target.is_abroad()
-                && (target.county() != home.county() || rank == Rank::News && cx.directory.tag(id).is_none())
+                && (target.county() != home.county() || proves_unasked && cx.directory.tag(id).is_none())
         };
         let needs_proofs = waiting.clone().next().is_some_and(needs_proof);
         let most = if needs_proofs { MOST_PROOFS } else { Kind::SEALING_BYTES / 9 };
@@ -271,7 +283,8 @@ impl Announcements {
                 sealed[0] = if target.is_abroad() { sealed[0] | CROWDED } else { CROWDED_V2 };
             }
             let sealed_bytes = sealed.len() as u32 + OVERHEAD_BYTES;
-            let journey = Journey { target, lane: Lane::Text, sealed_bytes };
+            let journey =
+                Journey { target: bypass.map_or(target, |exit| exit.guest), lane: Lane::Text, sealed_bytes };
             let toll = cx.routes.toll(cx.now, journey);
             let rate =
                 cx.routes.route(cx.now, journey).map(|it| cx.routes.graph().segment(it.hop.from).bytes_per_s);
@@ -280,6 +293,7 @@ impl Announcements {
             self.pay(cx.now, (toll.min(MOST_TOLL_A_BYTE * sealed_bytes), airtime), rank, is_urgent);
             let to = Mailbox { home, hint: matches!(hearer, Hearer::Other(_)).into() };
             let mut batch = bundle(to, target, sealed);
+            batch.route.trail = bypass.map(|exit| exit.trail).unwrap_or_default();
             if is_urgent {
                 batch.route.standing = Standing::Repair;
             } else if rank == Rank::News {

@@ -23,6 +23,17 @@ const WATCH_EVERY: Duration = Duration::from_secs(30);
 const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
 /// Nothing tells of a change of keeper in another county, so the wait is at most this: over IP, and otherwise.
 const REFRESHES_ABROAD: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
+/// A county between may pass nothing on, so a refresh also goes round one this often.
+const BYPASS_EVERY: Duration = Duration::from_secs(2 * 3600);
+
+/// A visitor to tell of.
+pub struct Visitor {
+    pub id: Sender,
+    pub home: NodeId,
+    /// To her keeper.
+    pub is_news: bool,
+    pub also_by_bypass: bool,
+}
 
 #[derive(Default)]
 pub struct Refreshes {
@@ -40,6 +51,7 @@ struct Refresh {
     sent_at: Option<Instant>,
     due: Instant,
     wait: Duration,
+    bypass_due: Instant,
     /// When a node on the way there was last found down, of those that are back.
     outage: Option<Due>,
 }
@@ -78,6 +90,7 @@ impl Refreshes {
                 sent_at: None,
                 due: cx.now + wait,
                 wait,
+                bypass_due: cx.now + wait,
                 outage: outage(cx, keeper),
             };
             let refresh = self.homes.entry(home).or_insert_with(first);
@@ -85,9 +98,8 @@ impl Refreshes {
         }
     }
 
-    /// The visitors to tell of now, each with their home, and whether that is news to its keeper. A mere refresh waits
-    /// until the shelter `is_idle`.
-    pub fn poll<D>(&mut self, cx: &mut Context<D>, is_idle: bool) -> Vec<(NodeId, Sender, bool)> {
+    /// The visitors to tell of now. A mere refresh waits until the shelter `is_idle`.
+    pub fn poll<D>(&mut self, cx: &mut Context<D>, is_idle: bool) -> Vec<Visitor> {
         if self.deadline().is_none_or(|at| cx.now < at) {
             return Vec::new();
         }
@@ -110,19 +122,30 @@ impl Refreshes {
                 refresh.wait = (refresh.wait * 4).min(REFRESHES[1]);
                 (refresh.due, refresh.sent_at) = (cx.now + refresh.wait, Some(cx.now));
             }
+            let also_by_bypass = is_due && home.is_abroad() && refresh.bypass_due <= cx.now;
+            if also_by_bypass {
+                refresh.bypass_due = cx.now + BYPASS_EVERY;
+            }
             if before != keeper {
                 news_from = Some(refresh.known_until(cx, home, before));
                 (refresh.due, refresh.wait) = (refresh.due.min(cx.now + REFRESHES[0]), REFRESHES[0]);
             }
             refresh.reached_at = if cx.routes.reaches(home) { cx.now } else { refresh.reached_at };
-            due.extend((is_due || news_from.is_some()).then_some((home, (news_from, is_due))));
+            due.extend(
+                (is_due || news_from.is_some()).then_some((home, (news_from, is_due, also_by_bypass))),
+            );
         }
         let (mut visitors, mut homes_left) = (Vec::new(), BTreeSet::new());
         let residents = cx.directory.after(None).take_while(|_| !due.is_empty());
         for (&id, resident) in residents.filter(|(_, it)| is_staying(cx, it)) {
-            let Some(&(news_from, is_due)) = due.get(&resident.home) else { continue };
+            let Some(&(news_from, is_due, also_by_bypass)) = due.get(&resident.home) else { continue };
             let is_news = news_from.is_some_and(|from| resident.heard_of >= from);
-            visitors.extend((is_news || is_due).then_some((resident.home, id, is_news)));
+            visitors.extend((is_news || is_due).then_some(Visitor {
+                id,
+                home: resident.home,
+                is_news,
+                also_by_bypass,
+            }));
             homes_left.insert(resident.home);
         }
         self.homes.retain(|home, _| !due.contains_key(home) || homes_left.contains(home));
