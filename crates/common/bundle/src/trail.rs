@@ -1,6 +1,6 @@
 //! What a bundle has met between counties. No county hears of another's faults, so its mail carries what it needs of them.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU8, NonZeroU32};
 
 use harbor_region::CountyCode;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,8 @@ pub struct Trail {
     /// The least distance that it has been from its target, since the last two changed. A way to a border may pass a
     /// node that is further off, and that must not choose a border which leads back.
     pub nearest: Option<NonZeroU32>,
-    /// The neighbour that handed it to this county. It is not worth its bits on the air or on a disk.
-    pub brought_by: Option<CountyCode>,
+    /// The neighbour that handed it to this county, by its row in this county's plan. It is not worth its bits on a disk.
+    pub brought_by: Option<NonZeroU8>,
 }
 
 impl Trail {
@@ -34,8 +34,9 @@ impl Trail {
     }
 
     /// Without what is seldom worth its bits.
-    pub fn for_air(self) -> Self {
-        Self { nearest: self.nearest.filter(|_| !self.is_short()), brought_by: None, ..self }
+    pub fn for_air(self, is_urgent: bool) -> Self {
+        let brought_by = self.brought_by.filter(|_| !is_urgent);
+        Self { nearest: self.nearest.filter(|_| !self.is_short()), brought_by, ..self }
     }
 
     /// For a bundle that sets out again, or for another target.

@@ -135,7 +135,7 @@ mod tests {
         let [home, target, dead_ends @ ..] =
             [(); 5].map(|()| (number() as u16).try_into().ok().map(CountyCode));
         let trail = Trail {
-            brought_by: None,
+            brought_by: (number() as u8).try_into().ok(),
             crossings: number() as u8,
             is_overland: number() == 0,
             dead_ends,

@@ -37,7 +37,7 @@ pub struct Abroad {
 }
 
 impl Abroad {
-    fn code(self, coder: &mut impl Coder) -> Self {
+    fn code(self, coder: &mut impl Coder, lane: Lane) -> Self {
         let home = county(coder, self.home);
         let is_elsewhere = { Flag::SELDOM }.code(coder, self.target != self.home);
         let target = if is_elsewhere { county(coder, self.target) } else { home };
@@ -52,6 +52,11 @@ impl Abroad {
         if { Flag::SELDOM }.code(coder, self.trail.nearest.is_some()) {
             trail.nearest =
                 Number::new(9).code(coder, self.trail.nearest.map_or(0, u32::from)).try_into().ok();
+        }
+        let mut is_named = if trail.is_imported() && !lane.is_urgent() { Flag::EVEN } else { Flag::RARE };
+        if is_named.code(coder, self.trail.brought_by.is_some()) {
+            let row = Number::new(2).code(coder, self.trail.brought_by.map_or(0, u8::from));
+            trail.brought_by = byte(row).try_into().ok();
         }
         Self { home, target, trail }
     }
@@ -101,7 +106,7 @@ impl Style {
         let given = if self.abroad == style.abroad { self.kind } else { ABROAD };
         let mut kind = { Flag::SELDOM }.code(coder, self != style).then(|| coder.bits(3, given) as u8);
         if kind == Some(ABROAD) {
-            style.abroad = self.abroad.code(coder);
+            style.abroad = self.abroad.code(coder, lane);
             kind = { Flag::SELDOM }.code(coder, self != style).then(|| coder.bits(3, self.kind) as u8);
         }
         if let Some(kind) = kind {

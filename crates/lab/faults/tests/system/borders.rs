@@ -205,6 +205,21 @@ fn a_gateway_keeps_mail_from_one_neighbour_while_another_floods_it() {
     text_waits_abroad_beside_a_flood_of(200);
 }
 
+#[test]
+fn a_node_beyond_a_hop_by_radio_keeps_mail_from_one_neighbour_while_another_floods_it() {
+    let mut story = story("abbc", [0, 2], &[(0, 1, WIFI), (1, 3, WIFI)], &[&[1, 2]]);
+    story.region.nodes[2].storage_bytes = 1 << 20;
+    story.region.channels[0].duty = 1.0;
+    story.crowd = vec![2];
+    let other = ResidentId(3);
+    [BOB, other].into_iter().for_each(|resident| story.at(5, Action::Move { resident, node: None }));
+    (0..200).for_each(|count| _ = story.send(10 + count, [ANN, BOB], 4000));
+    story.send(3 * HOUR_S, [CAI, other], 4000);
+    story.at(4 * HOUR_S, Action::Kill([0, 1, 3].map(NodeId).into()));
+    story.go(4 * HOUR_S + 60, other, 2);
+    story.play(5 * HOUR_S, &["unshown=200"]);
+}
+
 /// The nearer of two ways is through a county that takes mail and keeps it, as its one link is shut for a week.
 fn county_between() -> Story {
     let shut = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 604800, for_s = 30";

@@ -11,6 +11,8 @@ mod shares;
 mod surplus;
 mod ways;
 
+use std::num::NonZeroU8;
+
 use harbor_bundle::{Budget, Bundle, Kind};
 use harbor_region::CountyCode;
 use harbor_routing::{BorderState, Graph, Hop, Router};
@@ -68,7 +70,8 @@ impl Border {
         route.target = route.target.seen_from(self.ours);
         (route.overland, route.budget) = (false, Budget::FULL);
         route.trail.crossings = route.trail.crossings.saturating_add(1);
-        route.trail.brought_by = Some(self.theirs);
+        let row = graph.plan().region.counties().iter().position(|county| county.code == self.theirs);
+        route.trail.brought_by = row.map(|row| NonZeroU8::MIN.saturating_add(row as u8));
         // A guest's place in the plan is nobody's address.
         if graph.is_guest(route.target) {
             route.target = envelope.to.home;

@@ -1,7 +1,9 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
+use std::num::NonZeroU8;
+
 use harbor_bundle::{Bundle, Instant, Kind, Lane, Mailbox, Standing};
-use harbor_region::{CountyCode, NodeId};
+use harbor_region::NodeId;
 use harbor_store::{Disk, Key, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
@@ -79,7 +81,7 @@ pub struct Destinations {
     /// The same of all that has come from other counties.
     imports: (u64, u64),
     /// And by the neighbour that brought it, where that is known.
-    by_neighbour: FxHashMap<CountyCode, (u64, u64)>,
+    by_neighbour: FxHashMap<NonZeroU8, (u64, u64)>,
     file_bytes: u64,
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
@@ -380,7 +382,7 @@ impl<D: Disk> Custody<D> {
     }
 
     /// Whether a neighbour has so little here that another's flood must not shut it out.
-    pub(super) fn is_modest(&self, neighbour: CountyCode, more_bytes: u64) -> bool {
+    pub(super) fn is_modest(&self, neighbour: NonZeroU8, more_bytes: u64) -> bool {
         let Destinations { by_neighbour, imports, .. } = &self.destinations;
         let held = [by_neighbour.get(&neighbour).copied().unwrap_or_default(), *imports];
         held.into_iter().zip(MODEST_NEIGHBOUR_PERCENTS).all(|((count, bytes), percent)| {
