@@ -16,7 +16,8 @@ These were settled by reasoning, so they have no numbers.
 | Who keeps the host's plan? | The guest, which already stores it and refuses an older one | A second copy beside her own |
 | Is a host visited unasked? | Yes, if each plan has the other's founding key | Asking first. Her own operator has vouched for it |
 
-An app that has not seen its county's plan since the treaty can only visit. A host's plan can't vouch for itself, and the host doesn't hold hers.
+At first, an app that had not seen its county's plan since the treaty could only visit, as a host's plan can't vouch for itself. Now it carries a *voucher*, which her operator signs with the treaty. That adds 140 bytes to a county's row, and the first signer needs a third exchange of plans to get theirs.
+Having every host node hold her county's whole plan would undo the bound on a node's state. Attaching on the host's word alone would show her key and her traffic to anyone who sets up a gateway.
 
 ## Telling her home
 

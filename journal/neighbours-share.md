@@ -30,6 +30,4 @@ Each figure is one run with three counties, seed 501 and `sx1262`, and every pro
 
 I first let demoted emergencies ignore the limit on surplus. A flood of emergencies then held our text for 3,135 s.
 
-An app that has not heard of a treaty still gets no mail at that host. Her operator could sign a voucher for the host's plan to carry, but the first signer would need a third exchange of plans. That was not built.
-
 Of 150 fault seeds from 47,000,001, with the default kinds and `borders`, 149 passed. In 47,000,080 a message was shown, and its sender never had the receipt. It failed without these changes too, and has [its own cause](bugs/county_gone_with_no_refuge.md).

@@ -295,23 +295,26 @@ fn a_group_from_before_the_treaty_takes_in_a_member_from_abroad() -> Result<()> 
 }
 
 #[test]
-#[should_panic(expected = "is of another network")]
-fn known_issue_an_app_that_has_not_heard_of_a_treaty_has_its_mail_at_the_host() {
-    let flee = || -> Result<String> {
-        let (mut office, port) = (Office::new()?, free_ports(2 * PORTS_EACH)?);
-        office.found("bay", BAY, port)?;
-        office.found("hill", HILL, port + PORTS_EACH)?;
-        office.run("app --folder ana --region bay/region.plan init Ana Quay")?;
-        let dan = office.run("app --folder dan --region bay/region.plan init Dan Quay")?;
-        office.run(&format!("app --folder ana add --name {}", dan.trim()))?;
-        office.run(&format!("{BAY_SIGNS} --link School Depot --refuge Depot"))?;
-        office.run(HILL_SIGNS)?;
-        office.start("node hill/nodes/Depot/node.toml")?;
-        office.start(&format!("app --folder ana --gateway 127.0.0.1:{} follow", port + PORTS_EACH + 1))?;
-        office.until_said("app --folder ana status", "\"hill\"")?;
-        office.run("app --folder ana send --to Dan Safe --timeout-s 10")
-    };
-    flee().unwrap();
+fn an_app_that_has_not_heard_of_a_treaty_has_its_mail_at_the_host() -> Result<()> {
+    let (mut office, port) = (Office::new()?, free_ports(2 * PORTS_EACH)?);
+    office.found("bay", BAY, port)?;
+    office.found("hill", HILL, port + PORTS_EACH)?;
+    let [ana, dan] = [("ana", "Ana"), ("dan", "Dan")].map(|(folder, name)| {
+        office.run(&format!("app --folder {folder} --region bay/region.plan init {name} Quay"))
+    });
+    office.run(&format!("app --folder ana add --name {}", dan?.trim()))?;
+    office.run(&format!("app --folder dan add --name {}", ana?.trim()))?;
+    office.run(&format!("{BAY_SIGNS} --link School Depot --refuge Depot"))?;
+    office.says(HILL_SIGNS, "They need this plan")?;
+    assert!(!office.run(BAY_SIGNS)?.contains("They need this plan"));
+    office.start("node hill/nodes/Depot/node.toml")?;
+    let gateway = format!("--gateway 127.0.0.1:{}", port + PORTS_EACH + 1);
+    office.start(&format!("app --folder dan {gateway} follow"))?;
+    // Each of her commands starts her app anew.
+    for text in ["Safe", "Still"] {
+        office.run(&format!("app --folder ana {gateway} send --to Dan {text} --until delivered"))?;
+    }
+    office.says("app --folder dan list Ana", "Still")
 }
 
 #[test]

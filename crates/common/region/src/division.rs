@@ -96,7 +96,14 @@ impl Division {
         let rows = Vec::from_iter(parts.iter().filter_map(|part| {
             let (region, founder) = (&part.plan.region, part.operator.id().0);
             let Treaties { code, refuge, .. } = region.treaties.clone()?;
-            Some(County { code, name: region.name.clone(), founder, refuge, sketch: Sketch::of(region) })
+            Some(County {
+                code,
+                name: region.name.clone(),
+                founder,
+                refuge,
+                sketch: Sketch::of(region),
+                vouchers: Default::default(),
+            })
         }));
         for part in &mut parts {
             let plan = Arc::make_mut(&mut part.plan);

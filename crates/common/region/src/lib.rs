@@ -32,6 +32,7 @@ mod succession;
 mod survey;
 mod treaties;
 mod treaty_tables;
+mod voucher;
 mod wiring;
 mod write;
 
@@ -56,5 +57,6 @@ pub use succession::Succession;
 pub use survey::{LARGEST_REGION_MIB, MOST_RESIDENTS, Survey};
 pub use treaties::{County, Guest, Treaties};
 pub use treaty_tables::MOST_COUNTIES;
+pub use voucher::{Voucher, Vouchers};
 pub use wiring::Wiring;
 pub use write::word_for;

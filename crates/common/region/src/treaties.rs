@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, CountyCode, NodeId, PublicKey, Region, Sketch};
+use crate::{Channel, CountyCode, NodeId, PublicKey, Region, Sketch, Vouchers};
 
 /// Of each neighbour's nodes at a border, so many are a home's heirs.
 const BORDER_HEIRS: usize = 4;
@@ -21,7 +21,7 @@ pub struct Treaties {
     pub guests: Vec<Guest>,
 }
 
-/// A county's row. It reads the same in every plan.
+/// A county's row. But for its vouchers, it reads the same in every plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct County {
     pub code: CountyCode,
@@ -29,6 +29,7 @@ pub struct County {
     pub founder: [u8; 32],
     pub refuge: Vec<NodeId>,
     pub sketch: Sketch,
+    pub vouchers: Vouchers,
 }
 
 /// A neighbour's node on one of this region's links or channels.
@@ -39,6 +40,12 @@ pub struct Guest {
     /// Its full name.
     pub name: NodeId,
     pub key: PublicKey,
+}
+
+impl Treaties {
+    pub fn new(code: CountyCode) -> Self {
+        Self { code, refuge: Vec::new(), counties: Vec::new(), guests: Vec::new() }
+    }
 }
 
 impl Region {

@@ -2,8 +2,11 @@
 
 use std::str::FromStr;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 use crate::input::{Fields, FileError, Value};
-use crate::{County, CountyCode, Guest, NodeId, OperatorId, PublicKey, Region, Sketch, Treaties, parse};
+use crate::{County, CountyCode, Guest, NodeId, OperatorId, PublicKey, Region, Treaties, parse};
 
 /// Every node holds a row for each. Texas has 254.
 pub const MOST_COUNTIES: usize = 255;
@@ -35,14 +38,14 @@ impl NodeId {
 
 impl County {
     /// The keys and values of its table.
-    pub fn to_toml(&self) -> [(&'static str, toml::Value); 5] {
-        let sketch = postcard::to_allocvec(&self.sketch).expect("a vector always has room");
+    pub fn to_toml(&self) -> [(&'static str, toml::Value); 6] {
         [
             ("name", self.name.as_str().into()),
             ("code", self.code.to_string().into()),
             ("founder", hex::encode(self.founder).into()),
             ("refuge", Vec::from_iter(self.refuge.iter().map(|gateway| gateway.to_text())).into()),
-            ("sketch", hex::encode(sketch).into()),
+            ("sketch", pack(&self.sketch)),
+            ("vouchers", pack(&self.vouchers)),
         ]
     }
 }
@@ -96,13 +99,14 @@ impl Region {
 }
 
 fn county(table: &Value) -> Result<County, FileError> {
-    let fields = table.fields()?.only(&["name", "code", "founder", "refuge", "sketch"])?;
+    let fields = table.fields()?.only(&["name", "code", "founder", "refuge", "sketch", "vouchers"])?;
     Ok(County {
         name: parse::name(fields)?,
         code: code(fields.require("code")?)?,
         founder: fields.require("founder")?.hex()?,
         refuge: fields.each("refuge", full_name)?,
-        sketch: sketch(fields.require("sketch")?)?,
+        sketch: unpack(fields.require("sketch")?, "sketch")?,
+        vouchers: unpack(fields.require("vouchers")?, "pair of vouchers")?,
     })
 }
 
@@ -118,9 +122,15 @@ fn full_name(value: &Value) -> Result<NodeId, FileError> {
     name.ok_or_else(|| value.expected("a county's code and a node's number, such as \"3c4d:17\""))
 }
 
-fn sketch(value: &Value) -> Result<Sketch, FileError> {
-    let sketch = hex::decode(value.text()?.trim()).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
-    sketch.ok_or_else(|| {
-        value.error("the sketch is damaged; delete this [[county]], and run `harbor region treaty` again")
+fn pack(value: &impl Serialize) -> toml::Value {
+    hex::encode(postcard::to_allocvec(value).expect("a vector always has room")).into()
+}
+
+fn unpack<T: DeserializeOwned>(value: &Value, what: &str) -> Result<T, FileError> {
+    let unpacked = hex::decode(value.text()?.trim()).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    unpacked.ok_or_else(|| {
+        value.error(format!(
+            "the {what} is damaged; delete this [[county]], and run `harbor region treaty` again"
+        ))
     })
 }

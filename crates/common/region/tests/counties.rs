@@ -72,3 +72,35 @@ fn a_version_5_plan_opens_with_its_treaty() {
     assert_eq!((depot.node, depot.name), (NodeId(2), NodeId(0).in_county(hill.code)));
     assert_eq!(plan.region.refuge_of(NodeId(0)), [NodeId(1).in_county(hill.code)]);
 }
+
+#[test]
+fn only_its_own_operators_word_since_its_plan_gives_an_app_a_host() {
+    let division = division();
+    let [west, mid, east] = &division.parts[..] else { panic!("three counties") };
+    let voucher_for_mid = |signer: &OperatorKey| {
+        let mut treaties = west.plan.region.treaties.clone().unwrap();
+        signer.vouch(&mut treaties, west.plan.serial);
+        treaties.counties[0].vouchers.given
+    };
+    let holding = |host: &Plan, voucher| {
+        let mut host = host.clone();
+        host.region.treaties.as_mut().unwrap().counties[0].vouchers.held = voucher;
+        host
+    };
+    let mut own = Plan::clone(&west.plan);
+    own.region.treaties = None;
+    let mut host = holding(&mid.plan, voucher_for_mid(&west.operator));
+    let amended = own.with_vouched_host(&host).unwrap();
+    assert_eq!(amended.region.code(), west.plan.region.code());
+    assert_eq!(amended.region.counties()[0].founder, mid.operator.id().0);
+    assert!(amended.with_vouched_host(&host).is_none());
+
+    assert!(own.with_vouched_host(&mid.plan).is_none());
+    assert!(own.with_vouched_host(&holding(&mid.plan, voucher_for_mid(&mid.operator))).is_none());
+    assert!(own.with_vouched_host(&holding(&east.plan, voucher_for_mid(&west.operator))).is_none());
+    let mut after_the_end = own.clone();
+    after_the_end.serial += 2;
+    assert!(after_the_end.with_vouched_host(&host).is_none());
+    host.region.name = "the state".into();
+    assert!(own.with_vouched_host(&host).is_none());
+}

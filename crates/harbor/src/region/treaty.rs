@@ -70,8 +70,9 @@ pub fn treat(args: TreatyArgs) -> anyhow::Result<()> {
     let terms = Terms { links, shared: pairs(share), joined: pairs(join), refuge, renews: renew };
     let given = deployment.read_their_plans(&plans)?;
     let (before, kept) = (survey.region.clone(), deployment.kept_plans(&survey.region, &given));
-    let Agreed { region, standings, warnings } = agree(before.clone(), own, &given, &kept, &terms)?;
+    let Agreed { mut region, standings, warnings } = agree(before.clone(), own, &given, &kept, &terms)?;
     warnings.iter().for_each(warn);
+    deployment.vouch_for_hosts(&mut region);
 
     let (mut file, founder) = (RegionFile::open(&paths.region)?, deployment.founder());
     file.set_treaties(survey, region.clone())?;
@@ -98,6 +99,9 @@ pub fn treat(args: TreatyArgs) -> anyhow::Result<()> {
             Standing::EndedByThem => say!("{name} has ended the treaty, and so does this plan.")?,
         };
         tell_terms(&region, theirs)?;
+        if standing == Standing::Signed && theirs.lacks_voucher(&region, &founder) {
+            say!("  They need this plan to take in apps that miss it. {send}")?;
+        }
     }
     say!(
         "Your fingerprint is {}. Compare fingerprints by phone, and then publish the new plan.",

@@ -76,6 +76,12 @@ impl Deployment {
         self.treating = given.iter().map(|theirs| (theirs.founder, theirs.signed.clone())).collect();
     }
 
+    pub fn vouch_for_hosts(&self, region: &mut Region) {
+        if let Some((treaties, latest)) = region.treaties.as_mut().zip(self.latest.as_ref()) {
+            self.operator.vouch(treaties, latest.serial);
+        }
+    }
+
     pub fn is_treating_with(&self, founder: [u8; 32]) -> bool {
         self.treating.iter().any(|(given, _)| given.0 == founder)
     }

@@ -8,7 +8,7 @@ mod terms;
 
 use anyhow::{Context, bail, ensure};
 use harbor_region::input::{Names, quoted, same_word};
-use harbor_region::{County, CountyCode, NodeId, OperatorId, Plan, Region, Sketch, Treaties};
+use harbor_region::{County, CountyCode, NodeId, OperatorId, Plan, Region, Sketch, Treaties, Vouchers};
 
 pub use self::border::{changed_borders, crossings};
 pub use self::terms::Terms;
@@ -68,7 +68,7 @@ pub fn agree(
             None => theirs.earlier.is_some() && !terms.renews,
         };
         match row_of(&region, &theirs.founder) {
-            _ if !is_over => maps.push(admit(&mut region, theirs)?),
+            _ if !is_over => maps.push(admit(&mut region, &founder, theirs)?),
             Some(&County { code, .. }) => end(&mut region, code),
             None => {}
         }
@@ -124,16 +124,11 @@ pub(crate) fn end(region: &mut Region, code: CountyCode) {
 }
 
 fn begin(region: &mut Region, code: CountyCode) -> &mut Treaties {
-    region.treaties.get_or_insert(Treaties {
-        code,
-        refuge: Vec::new(),
-        counties: Vec::new(),
-        guests: Vec::new(),
-    })
+    region.treaties.get_or_insert(Treaties::new(code))
 }
 
 /// Gives the county its row, and returns its region with the code that it has there.
-fn admit(region: &mut Region, theirs: &Theirs) -> anyhow::Result<Region> {
+fn admit(region: &mut Region, founder: &OperatorId, theirs: &Theirs) -> anyhow::Result<Region> {
     let (mut map, name) = (theirs.plan.region.clone(), quoted(&theirs.plan.region.name));
     let known = row_of(region, &theirs.founder).map(|row| row.code);
     ensure!(
@@ -167,8 +162,20 @@ fn admit(region: &mut Region, theirs: &Theirs) -> anyhow::Result<Region> {
         "{name} has taken another code since your treaty; run `harbor region end-treaty`, and then this again"
     );
     let refuge = begin(&mut map, code).refuge.clone();
-    let row =
-        County { code, name: map.name.clone(), founder: theirs.founder.0, refuge, sketch: Sketch::default() };
+    let vouchers = Vouchers {
+        given: row_of(region, &theirs.founder)
+            .filter(|old| old.name == map.name)
+            .and_then(|old| old.vouchers.given),
+        held: row_of(&map, founder).and_then(|ours| ours.vouchers.given),
+    };
+    let row = County {
+        code,
+        name: map.name.clone(),
+        founder: theirs.founder.0,
+        refuge,
+        sketch: Sketch::default(),
+        vouchers,
+    };
     let Some(Treaties { counties, guests, .. }) = &mut region.treaties else { return Ok(map) };
     match counties.iter_mut().find(|old| old.code == code) {
         Some(old) => *old = row,
@@ -206,6 +213,12 @@ fn row_of<'a>(region: &'a Region, founder: &OperatorId) -> Option<&'a County> {
 }
 
 impl Theirs {
+    /// Whether their plan has signed, and has yet to carry this region's word for them.
+    pub fn lacks_voucher(&self, region: &Region, founder: &OperatorId) -> bool {
+        let rows = row_of(&self.plan.region, founder).zip(row_of(region, &self.founder));
+        rows.is_some_and(|(ours, theirs)| ours.vouchers.held != theirs.vouchers.given)
+    }
+
     fn code(&self) -> CountyCode {
         self.plan.region.code().unwrap_or(CountyCode::of(&self.founder))
     }

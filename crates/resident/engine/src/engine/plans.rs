@@ -1,6 +1,7 @@
 //! Takes newer plans from the app's node, and gives it one for the whole network when the operator says so.
 
 use harbor_bundle::app::{BulletinId, BulletinRequest, ToNode};
+use harbor_region::Plan;
 use harbor_region::delta::{self, Base, LARGEST_SPREAD_PLAN_BYTES};
 
 use super::{Engine, Order};
@@ -65,6 +66,14 @@ impl Engine {
         // The gateway gives it again after a restart, so a device with no room runs it from memory.
         region.unsaved = self.store.set_plan(&new).is_err().then_some(new);
         self.run_in(region).map(|()| Outcome::Taken)
+    }
+
+    /// Only memory has the new row. The guest keeps the host's plan, and so brings it again after a restart.
+    pub(crate) fn hear_of_host(&mut self, host: &Plan) -> Result<(), Problem> {
+        let Some(region) = &mut self.region else { return Ok(()) };
+        let Some(plan) = region.plan.with_vouched_host(host) else { return Ok(()) };
+        region.plan = plan.into();
+        self.adopt_plan()
     }
 
     pub(super) fn signed_plan(&self) -> Result<Option<Vec<u8>>, Problem> {

@@ -151,6 +151,7 @@ impl Device {
     }
 
     fn follow_host(&mut self, now: Now) {
+        self.home.hear_of_hosts(self.guests.values().map(|guest| &guest.app));
         let met = match self.home.detour().zip(self.home.lines.strangers.best()) {
             Some((Detour::Visit { network, has_treaty: true, .. }, (address, _))) => {
                 Some((network, address.to_owned()))

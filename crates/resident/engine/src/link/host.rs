@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use harbor_region::{County, Plan};
 
+use super::strangers::Met;
 use super::{App, Candidate};
 use crate::Now;
 
@@ -47,6 +48,17 @@ impl App {
     pub(super) fn treaty_with(&self, other: &Plan) -> Option<&County> {
         let own = self.engine.plan()?;
         row(other, own).and(row(own, other))
+    }
+
+    /// Looks for our operator's word in the guests' plans, and in that of a network which has just answered.
+    pub(super) fn hear_of_hosts<'a>(&mut self, guests: impl Iterator<Item = &'a Self>) {
+        // A store that fails is reported by its next use.
+        if let Some((_, Met::Foreign(foreign, _))) = self.lines.strangers.best() {
+            let _ = self.engine.hear_of_host(&foreign.plan);
+        }
+        for plan in guests.filter_map(|guest| guest.engine.plan()) {
+            let _ = self.engine.hear_of_host(plan);
+        }
     }
 
     pub(super) fn host_behind(&self, guest: &Self) -> Option<Host> {
