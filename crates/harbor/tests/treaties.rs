@@ -124,7 +124,13 @@ fn one_command_each_gives_both_plans_the_same_border_and_a_repeat_changes_nothin
     assert_eq!(hill.region.nodes[0].site.modems.len(), 2);
     assert!((bay.region.distance_km(NodeId(1), NodeId(2)) - 2.85).abs() < 0.05);
 
+    // The first signer has yet to take the second's voucher.
+    let offered = fs::read_to_string(office.path("bay.toml"))?;
+    office.says(BAY_SIGNS, "as they have")?;
     let file = fs::read_to_string(office.path("bay.toml"))?;
+    let [before, after] = [&offered, &file]
+        .map(|text| Vec::from_iter(text.lines().filter(|it| !it.starts_with("vouchers = "))));
+    assert_eq!(before, after);
     office.says(
         &format!("{BAY_SIGNS} bay/region.plan --link school depot --share bay-air Depot"),
         "as they have",
