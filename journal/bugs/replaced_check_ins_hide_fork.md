@@ -33,3 +33,13 @@ The log's exhaustive test now also plays 5,740 stories with check-ins, in 1,845,
 | A gap that ends in another life's mark is all of that life | 75. Its upper part may hold what both lives share |
 | Only if it also begins below a line of another life. A message no longer counts as the ancestor of its own sibling because their marks are alike | 1. A line had parted a hidden gap from the shown one of its parent, which was then dropped |
 | Gaps with known marks hold together across another life's lines | 0 |
+
+That test has one run in a message, directly before it. We then played 20,000 random stories between two real clients, with texts between the check-ins, and the same seeds for each row. None had a disorder with no divider or notice.
+
+| rule | a gap though nothing more will come | a text above its ancestor |
+| --- | --- | --- |
+| As above | 516 | 5 |
+| A run is entered even if a gap lies between it and its teller. A hidden gap is kept. A message stands below all that its runs name | 12 | 0 |
+| A message's runs are entered as one chain. A gap goes if its last message is known elsewhere | 1 | 0 |
+
+In the last, seed 13,230, a gap that three lives shared was rightly left alone, and the word about it was not kept. It is later shown for a replaced check-in that did not come, which is true but needless.

@@ -66,11 +66,9 @@ impl<S: Storage> Client<S> {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }
         }
-        for withdrawn in &extras.aside.withdrawn {
-            let ended = Expiry::new(&self.readings(incoming.now), TimeLeft::exactly(Duration::ZERO));
-            for change in conversation.inbox.log.withdraw(withdrawn, &entry, ended) {
-                self.tell_of_line(conversation, incoming, &entry, change)?;
-            }
+        let ended = Expiry::new(&self.readings(incoming.now), TimeLeft::exactly(Duration::ZERO));
+        for change in conversation.inbox.log.withdraw(&extras.aside.withdrawn, &entry, ended) {
+            self.tell_of_line(conversation, incoming, &entry, change)?;
         }
         if conversation.inbox.log.has_open_gaps() {
             self.looks.at_gaps(conversation.handle);

@@ -90,6 +90,11 @@ impl Line {
         if let What::Gap(expiry) = self.what { expiry } else { None }
     }
 
+    /// A gap that has ended, and whose marks are known. A late child of those messages needs no new one.
+    pub(super) fn is_spent_link(&self) -> bool {
+        matches!(self.what, What::Gap(None)) && self.is_even && self.mark.is_some()
+    }
+
     pub(super) fn is_pending(&self) -> bool {
         self.expiry().is_some_and(|expiry| !expiry.told.is_reported())
     }

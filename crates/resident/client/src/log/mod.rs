@@ -323,13 +323,21 @@ impl Log {
         let lacking = Vec::from_iter(orphans.map(|(_, line)| (line.first - 1, line.parent())));
         for index in (0..self.lines.len()).rev() {
             let gap = self.lines[index];
-            if gap.is_gap()
-                && !self.goes_on(index)
-                && !lacking.iter().any(|&(number, mark)| gap.may_hold(number, mark))
-            {
+            let is_needed = || {
+                gap.is_spent_link()
+                    || self.goes_on(index)
+                    || lacking.iter().any(|&(number, mark)| gap.may_hold(number, mark))
+            };
+            if gap.is_gap() && (!is_needed() || self.ends_elsewhere(&gap)) {
                 changes.extend(self.lines.remove(index).positions().map(Change::Vacant));
             }
         }
+    }
+
+    /// Whether another line is known to have this gap's last message, or to have ended the wait for it.
+    fn ends_elsewhere(&self, gap: &Line) -> bool {
+        let settles = |it: &&Line| it.come().is_some() || it.is_spent_link() && gap.expiry().is_some();
+        gap.mark.is_some() && self.lines.iter().filter(settles).any(|it| it.mark_at(gap.last) == gap.mark)
     }
 
     /// Whether this gap leads into another. Where their marks are known, another life may stand between the two.

@@ -60,7 +60,10 @@ impl Log {
         let below = |index: usize| {
             index + usize::from(!(lines[index].is_gap() && lines[index].may_hold(number, new.mark)))
         };
-        let (mut low, mut high) = (parent.map_or(0, below), lines.len());
+        let is_named =
+            |it: &Line| it.mark.is_some() && withdrawn.iter().any(|run| run.mark_at(it.last) == it.mark);
+        let named = lines.iter().rposition(|it| it.come().is_some() && is_named(it));
+        let (mut low, mut high) = (parent.max(named).map_or(0, below), lines.len());
         // Messages count first, as another life may have come between a gap and the message that it leads to.
         for counts_gaps in [false, true] {
             let counts = |it: &usize| counts_gaps || !lines[*it].is_gap();

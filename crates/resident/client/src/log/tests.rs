@@ -159,8 +159,7 @@ impl Reader {
         };
         self.fingerprints.push(fingerprint);
         let mut changes = self.log.insert_after(&entry, sent.replaces.as_slice());
-        changes
-            .extend(sent.replaces.iter().flat_map(|it| self.log.withdraw(it, &entry, entry.expiry.unwrap())));
+        changes.extend(self.log.withdraw(sent.replaces.as_slice(), &entry, entry.expiry.unwrap()));
         for change in changes {
             let row_at = |screen: &[(u64, Row)], pos| screen.iter().position(|&(it, _)| it == pos);
             match change {
@@ -325,6 +324,17 @@ fn among_many_crossing_lives_each_text_is_shown_once_and_below_its_ancestors() {
             let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", dates);
             reader.faults(&all, dates).into_iter().map(move |fault| (seed, fault))
         });
+    assert_eq!(Vec::from_iter(faults), []);
+}
+
+#[test]
+fn in_long_stories_replaced_check_ins_hide_nothing_else() {
+    let stories = [&b"TCCCS"[..], b"TTTTTCCCCCCCCSSSBR"].map(|steps| (0..300).map(move |seed| (steps, seed)));
+    let dates = [Dates::None, Dates::Right, Dates::Wrong].into_iter().cycle();
+    let faults = stories.into_iter().flatten().zip(dates).flat_map(|((steps, seed), dates)| {
+        let (reader, all) = read_a_long_story(seed, steps, dates);
+        reader.faults(&all, dates).into_iter().map(move |fault| (steps.len(), seed, all.len(), fault))
+    });
     assert_eq!(Vec::from_iter(faults), []);
 }
 

@@ -1,6 +1,8 @@
 //! The gaps of messages that were cancelled or replaced. Each gets its mark, so that it closes no gap of another life,
 //! no other message takes its place, and a fork shows even if none of them ever comes.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::{Change, Entry, Line, Log, What};
@@ -10,63 +12,105 @@ use crate::wire::Withdrawn;
 impl Log {
     /// `by` is in the log, and says that these will not come. Their gaps end by `ended`, or with no report if they were
     /// replaced.
-    pub fn withdraw(&mut self, withdrawn: &Withdrawn, by: &Entry, ended: Expiry) -> Vec<Change> {
-        let (run, mut changes) = (withdrawn.run, Vec::new());
-        // If no line can be the last of them, then a gap that is still shown lies between.
-        let Some(mut index) =
-            self.index_of(by.number, by.mark).and_then(|by| self.holder_of(run.last, by, withdrawn))
-        else {
+    pub fn withdraw(&mut self, runs: &[Withdrawn], by: &Entry, ended: Expiry) -> Vec<Change> {
+        let (mut runs, mut changes) = (Vec::from_iter(runs), Vec::new());
+        let Some(mut index) = runs.first().and_then(|_| self.index_of(by.number, by.mark)) else {
             return changes;
         };
+        runs.sort_by_key(|it| Reverse(it.run.last));
+        // A gap that is to get its marks may stand for another life's parent too, which keeps that gap's time.
+        let is_apart = |it: &&Line| {
+            it.parent().is_some_and(|mark| runs.iter().any(|run| run.denies(it.first - 1, mark)))
+        };
+        let held = BTreeMap::from_iter(
+            self.lines
+                .iter()
+                .filter(is_apart)
+                .map(|it| ((it.first, it.parent()), self.expiry_at(it.first - 1))),
+        );
         let mut is_forked = false;
-        for (numbers, last_mark) in withdrawn.stretches() {
-            let mut last = *numbers.end();
-            while numbers.contains(&last) {
-                let (rest, mark) = (*numbers.start()..=last, last_mark.minus(numbers.end() - last));
-                index = self.holder_of(last, index, withdrawn).unwrap_or_else(|| {
-                    is_forked = true;
-                    let gap =
-                        Line::new(self.unheld_end_of(&rest, index, withdrawn), Some(mark), What::Gap(None));
-                    let what = What::Gap(by.expiry.filter(|_| !run.is_replaced));
-                    self.add(index, Line { what, ..gap }, !run.is_replaced, &mut changes);
-                    index
-                });
-                if self.is_own_gap(index, withdrawn) {
-                    index = self.cut(index, rest.clone());
-                    let gap = &mut self.lines[index];
-                    (gap.mark, gap.is_even) = (Some(mark), true);
-                    if run.is_replaced && gap.expiry().is_some() {
-                        gap.what = What::Gap(None);
-                        changes.extend(gap.positions().map(Change::Skipped));
-                    }
-                    gap.narrow(Some(ended));
-                }
-                last = self.lines[index].first.max(*rest.start()) - 1;
-            }
+        for withdrawn in &runs {
+            let lies_between = |[above, below]: &&[Line; 2]| {
+                above.first > withdrawn.run.last
+                    && above.may_hold(below.first - 1, below.parent())
+                    && !above.parent().is_some_and(|mark| withdrawn.denies(above.first - 1, mark))
+            };
+            index -= self.lines[..=index].array_windows().rev().take_while(lies_between).count();
+            is_forked |= self.close_run(withdrawn, &mut index, [by.expiry, Some(ended)], &mut changes);
+            is_forked |= self.await_parent_of_run(withdrawn, &mut index, by.expiry, &mut changes);
         }
-        if let Some((number, mark)) = withdrawn.parent().filter(|_| self.lines[index].is_gap()) {
-            if let Some(gap) =
-                self.holder_of(number, index, withdrawn).filter(|&it| self.is_own_gap(it, withdrawn))
-            {
-                let gap = self.cut(gap, 1..=number);
-                self.lines[gap].mark = Some(mark);
-            } else if !self.lines.iter().any(|line| line.may_hold(number, Some(mark))) {
-                is_forked = true;
-                let gap = Line::new(number..=number, Some(mark), What::Gap(by.expiry));
-                self.add(index, gap, true, &mut changes);
-            }
-        }
-        // A gap that has got its marks may have stood for another life's parent too.
         for index in (0..self.lines.len()).rev() {
             let line = self.lines[index];
-            if line.parent().is_some_and(|mark| withdrawn.denies(line.first - 1, mark)) {
-                is_forked |= self.await_parent(index, line, self.top(), by, &mut changes) > 0;
+            if let Some(expiry) = held.get(&(line.first, line.parent())) {
+                let entry = Entry { expiry: expiry.or(by.expiry), settled: 0, ..*by };
+                is_forked |= self.await_parent(index, line, self.top(), &entry, &mut changes) > 0;
             }
         }
+        self.close_idle_gaps(&mut changes);
         if is_forked {
             self.divide(true, &mut changes);
         }
         changes
+    }
+
+    /// Moves the index up to the run's first line. True if another life has some of its numbers.
+    fn close_run(
+        &mut self,
+        withdrawn: &Withdrawn,
+        index: &mut usize,
+        [expiry, ended]: [Option<Expiry>; 2],
+        changes: &mut Vec<Change>,
+    ) -> bool {
+        let (is_replaced, mut is_forked) = (withdrawn.run.is_replaced, false);
+        for (numbers, last_mark) in withdrawn.stretches() {
+            let mut last = *numbers.end();
+            while numbers.contains(&last) {
+                let (rest, mark) = (*numbers.start()..=last, last_mark.minus(numbers.end() - last));
+                if let Some(holder) = self.holder_of(last, *index, withdrawn) {
+                    *index = holder;
+                } else {
+                    let what = What::Gap(expiry.filter(|_| !is_replaced));
+                    let gap = Line::new(self.unheld_end_of(&rest, *index, withdrawn), Some(mark), what);
+                    self.add(*index, gap, !is_replaced, changes);
+                    is_forked = true;
+                }
+                if self.is_own_gap(*index, withdrawn) {
+                    *index = self.cut(*index, rest.clone());
+                    let gap = &mut self.lines[*index];
+                    (gap.mark, gap.is_even) = (Some(mark), true);
+                    if is_replaced && gap.expiry().is_some() {
+                        gap.what = What::Gap(None);
+                        changes.extend(gap.positions().map(Change::Skipped));
+                    }
+                    gap.narrow(ended);
+                }
+                last = self.lines[*index].first.max(*rest.start()) - 1;
+            }
+        }
+        is_forked
+    }
+
+    /// The run begins at this index. True if that opens a gap, as another life has the parent's number.
+    fn await_parent_of_run(
+        &mut self,
+        withdrawn: &Withdrawn,
+        index: &mut usize,
+        expiry: Option<Expiry>,
+        changes: &mut Vec<Change>,
+    ) -> bool {
+        let Some((number, mark)) = withdrawn.parent().filter(|_| self.lines[*index].is_gap()) else {
+            return false;
+        };
+        let is_lacking = !self.lines.iter().any(|line| line.may_hold(number, Some(mark)));
+        if is_lacking {
+            self.add(*index, Line::new(number..=number, Some(mark), What::Gap(expiry)), true, changes);
+        } else if let Some(gap) =
+            self.holder_of(number, *index, withdrawn).filter(|&it| self.is_own_gap(it, withdrawn))
+        {
+            *index = self.cut(gap, 1..=number);
+            self.lines[*index].mark = Some(mark);
+        }
+        is_lacking
     }
 
     /// The nearest line, from this index upward, that may stand for the message with this number.

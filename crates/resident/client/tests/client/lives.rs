@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::Class;
-use harbor_client::{Draft, Event, MessageId};
+use harbor_client::{Body, CheckIn, Draft, Event, MessageId, Part};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -100,6 +100,53 @@ fn once_all_has_come_each_text_is_shown_once_and_no_gap_or_divider_is_false() {
 #[test]
 fn a_gap_that_another_life_has_parted_from_its_text_takes_nothing_above_an_ancestor() {
     play(301_317, &[A; 3]);
+}
+
+/// Check-ins replace each other, and the node drops those that are released. Every life's other messages come.
+fn play_check_ins(seed: u64) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut world = if random.random() { World::friends() } else { World::strangers(2) };
+    if random.random() {
+        world.outlook = BUSY;
+    }
+    let (mut backup, mut lives, mut texts) = (world.backup(A), Vec::new(), BTreeMap::new());
+    for step in 0..random.random_range(6..30) {
+        world.wait(secs(3));
+        let words = Body::pack(Class::Normal, format!("{step:02}").as_bytes());
+        match random.random_range(0..14) {
+            roll @ 0..7 => {
+                let body = if roll < 5 { words.with(Part::CheckIn(CheckIn::default())) } else { words };
+                texts.insert(world.write_body(A, B, body, Draft::DEFAULT_LIFETIME).0, format!("{step:02}"));
+                world.pump(A);
+                world.air.retain(|it| !it.is_message() || world.kept.contains_key(&it.envelope.id()));
+            }
+            7..10 if !world.air.is_empty() => hand_any(&mut world, &mut random),
+            10 | 11 => world.restart(A),
+            12 => backup = world.backup(A),
+            13 => {
+                lives.push(saved(&world));
+                world.restore(A, backup.clone(), random.random_ratio(1, 4));
+            }
+            _ => {}
+        }
+    }
+    while !world.air.is_empty() {
+        hand_any(&mut world, &mut random);
+    }
+    lives.push(saved(&world));
+
+    let screen = world.screen(B, A);
+    let check = |holds: bool, fault: &str| assert!(holds, "seed {seed}: {fault} in {screen:?}");
+    let row = |id: &MessageId| screen.iter().position(|it| *it == texts[&id.0]);
+    check(screen.iter().all(|it| it != "?" && it != "-"), "a false gap");
+    check(screen.is_sorted() || world.was_warned(B), "a silent disorder");
+    check(lives.len() > 1 || !world.was_warned(B), "a false divider");
+    check(lives.iter().all(|life| life.iter().filter_map(row).is_sorted()), "a text above its ancestor");
+}
+
+#[test]
+fn among_replaced_check_ins_no_gap_stays_and_no_disorder_is_silent() {
+    (0..300).chain([1006, 2117, 5957, 11_459, 12_619, 13_218]).for_each(play_check_ins);
 }
 
 /// A has written in so many starts that B's log keeps no mark of the first ones, and goes back to one of those.
