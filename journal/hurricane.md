@@ -124,3 +124,11 @@ Two earlier tries never reached time zero, as the same 317 apps did not attach. 
 
 The nodes' machines were too small for the burst, with loads of 50 to 90. But they were half idle at the end, with the fiber back for almost ten minutes, so that doesn't explain the backlog.
 The simulator had only 140,000 unshown by second 396, without satellites. With satellites it had 0.6% unshown by second 646, so it does not reproduce this. The cause was not traced, and the run's record was not kept.
+
+### The question for a second run
+
+One machine does not reproduce that backlog. We played the story with 501 nodes and 50,000 residents, as six `harbor run`s in one network namespace, and killed one of them with its 100 nodes from second 127 to 137. Other work kept the load at up to 180 on 32 cores.
+By second 384, 54 s after the fiber's return, every gateway reached every other, and 4.9% of the saved messages were unshown. They waited for the air, as in the simulator.
+
+So neither a machine's return nor a shortage of CPU is enough at that size. What is left needs the whole region: 767 fibers return at once, and 1.4 million texts then cross a mesh of 200 relays.
+Where does the backlog lie at that size: at the nodes, in the emulator's links, or in the apps? One machine has neither the cores nor the open files. The second run keeps the first one's eleven machines of 8 cores for the nodes, so as to meet the same conditions, and has five of 4 cores for the apps. It records every node's status each minute.
