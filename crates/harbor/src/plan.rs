@@ -3,6 +3,7 @@
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -227,12 +228,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let bar = ProgressBar::new(BAR_STEPS)
         .with_style(ProgressStyle::with_template("{elapsed_precise} {bar:30} {pos}%")?);
     bar.enable_steady_tick(Duration::from_millis(500));
+    let periods_told = AtomicU64::new(0);
     let watcher = |progress| match progress {
         Progress::Stage(stage) => {
             bar.set_position(0);
             bar.suspend(|| complain(format_args!("{:4} s  {stage}", began.elapsed().as_secs())));
         }
-        Progress::Share(share) => bar.set_position((share * BAR_STEPS as f64) as u64),
+        Progress::Share(share) => {
+            bar.set_position((share * BAR_STEPS as f64) as u64);
+            let took_s = began.elapsed().as_secs();
+            let periods = took_s / crate::sim::LINE_EVERY.as_secs();
+            if periods_told.fetch_max(periods, Ordering::Relaxed) < periods && bar.is_hidden() {
+                complain(format_args!("{took_s:4} s  {:.0}% of that is done", 100.0 * share));
+            }
+        }
     };
     let findings = harbor_planner::plan(Ground { survey, residents, spectrum, options }, &watcher);
     bar.finish_and_clear();

@@ -20,7 +20,7 @@ use crate::output::{complain, say, warn};
 use crate::run::INTERRUPTED;
 
 /// Where no terminal shows the bar, progress is a line this often.
-const LINE_EVERY: Duration = Duration::from_secs(30);
+pub const LINE_EVERY: Duration = Duration::from_secs(30);
 /// Signals within this of the first are one interruption. `timeout` sends its own twice, to us and to our group.
 const SAME_INTERRUPTION: Duration = Duration::from_secs(3);
 
