@@ -15,6 +15,7 @@ use harbor_scenario::{
 };
 use harbor_town::{Script, Town};
 use hdrhistogram::Histogram;
+use itertools::Itertools;
 
 use crate::apps::Apps;
 use crate::clock::Clock;
@@ -25,7 +26,7 @@ use crate::layout::{Layout, Spread};
 use crate::machines::Machines;
 use crate::watch::{Controls, News, Order, Stage, Watcher};
 
-/// Each thread of apps has a connection to each node, and eight keep up with the largest storms.
+/// Each thread of apps has a connection to each node that they use, and eight keep up with the largest storms.
 const MOST_SHARDS: usize = 8;
 /// How old the apps of several machines are at time zero.
 const APPS_AGE: Duration = Duration::from_secs(600);
@@ -86,7 +87,7 @@ impl Run {
         let Self { options, controls, orders, apps_host } = self;
         let division = Arc::new(harbor_town::lab_plans(scenario, options.seed, options.seed));
         let (region, clock) = (&scenario.region.in_lab(), Clock::new());
-        let publishers = survey(scenario)?;
+        let Survey { publishers, visits } = survey(scenario)?;
         let fingerprint = scenario.fingerprint()?;
         let air = Arc::new(Air { log: Mutex::new(AirLog::new(region)), zero: OnceLock::new() });
         let watcher = air.clone().watching(watcher);
@@ -106,11 +107,13 @@ impl Run {
             "time zero has passed, and the apps can't rejoin a run"
         );
         layout.check_ports()?;
-        let shards = plan_descriptors(&layout)?;
         let mut is_here = Vec::from_iter(scenario.residents.iter().map(|who| layout.has_apps_of(who.home)));
         // Each plan follows from the one before, so one machine signs them all.
         publishers.iter().for_each(|who| is_here[who.index()] = layout.has_apps_of(NodeId(0)));
         let is_here = Arc::<[bool]>::from(is_here);
+        let homes = (0..).map(ResidentId).zip(scenario.residents.iter().map(|who| who.home));
+        let places = homes.chain(visits).filter(|(who, _)| is_here[who.index()]).map(|(_, node)| node);
+        let shards = plan_descriptors(&layout, places.unique().count())?;
 
         let (mut history, mut towns) = (None, None);
         if layout.has_apps {
@@ -195,20 +198,27 @@ impl Air {
     }
 }
 
-/// Returns who publishes plans.
-fn survey(scenario: &Scenario) -> anyhow::Result<Vec<ResidentId>> {
-    let mut publishers = Vec::new();
+/// What must be known of the whole timeline before it is played.
+#[derive(Default)]
+struct Survey {
+    publishers: Vec<ResidentId>,
+    visits: Vec<(ResidentId, NodeId)>,
+}
+
+fn survey(scenario: &Scenario) -> anyhow::Result<Survey> {
+    let mut survey = Survey::default();
     for step in scenario.timeline()? {
         match step?.action {
             // A user can't make a real disk fail, and a run that skipped the fault would mislead.
             Action::Disk { state, .. } if state != DiskState::Healthy => {
                 bail!("the timeline makes a disk full, slow or failing, which only `harbor sim` can play")
             }
-            Action::Publish { from, .. } => publishers.push(from),
+            Action::Publish { from, .. } => survey.publishers.push(from),
+            Action::Move { resident, node: Some(node) } => survey.visits.push((resident, node)),
             _ => {}
         }
     }
-    Ok(publishers)
+    Ok(survey)
 }
 
 /// It lacks the messages of other machines' apps, which are dear to pack.
@@ -226,7 +236,7 @@ fn lock_folder(out: &Path) -> anyhow::Result<File> {
 }
 
 /// Raises the limit on open files, and returns how many threads of apps fit within it.
-fn plan_descriptors(layout: &Layout) -> anyhow::Result<usize> {
+fn plan_descriptors(layout: &Layout, each_shard: usize) -> anyhow::Result<usize> {
     // A node has a pipe and a process handle. A link has a listener and two sockets for each of a
     // few overlapping dials. A modem has a listener and a socket, and a channel has a poller and a bell.
     let links = layout.links.iter().filter(|spot| spot.is_here).count();
@@ -235,7 +245,6 @@ fn plan_descriptors(layout: &Layout) -> anyhow::Result<usize> {
         + 2 * layout.nodes_here().count()
         + 7 * links
         + channels.map(|spot| 2 * spot.at.len() + 2).sum::<usize>();
-    let each_shard = if layout.has_apps { layout.nodes.len() } else { 0 };
     let quarters = if layout.nodes_here().next().is_some() { 1 } else { 3 };
     let wanted_shards = (crate::cores() * quarters / 4).clamp(1, MOST_SHARDS);
     let limit = rlimit::increase_nofile_limit((fixed + wanted_shards * each_shard) as u64)?;
