@@ -112,6 +112,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [separate-machines](separate-machines.md): Real power losses and partitions
 - [bench](bench.md): Measuring acceptance on a slow disk
 - [hurricane](hurricane.md): Whole runs at 5,000 nodes, a node's memory and the tools at that size
+- [slow-machines](slow-machines.md): Why nodes that were short of CPU lost their links, and the grace that keeps them
 - [scale](scale.md): What breaks first at 5,000 nodes
 - [baseline](baseline.md): The first version that kept the promises
 - [releases](releases.md): Each release against the one before

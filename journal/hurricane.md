@@ -132,3 +132,5 @@ By second 384, 54 s after the fiber's return, every gateway reached every other,
 
 So neither a machine's return nor a shortage of CPU is enough at that size. What is left needs the whole region: 767 fibers return at once, and 1.4 million texts then cross a mesh of 200 relays.
 Where does the backlog lie at that size: at the nodes, in the emulator's links, or in the apps? One machine has neither the cores nor the open files. The second run keeps the first one's eleven machines of 8 cores for the nodes, so as to meet the same conditions, and has five of 4 cores for the apps. It records every node's status each minute.
+
+That run reproduced the backlog, and [slow-machines.md](slow-machines.md) has its cause and what was done.

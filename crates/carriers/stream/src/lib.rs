@@ -10,6 +10,7 @@ mod fault;
 mod handshake;
 mod io;
 mod keeping;
+mod lag;
 mod link;
 mod neighbour;
 mod outbox;
@@ -18,6 +19,8 @@ mod remnants;
 mod segments;
 mod session;
 mod wire;
+
+use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_carrier::{Arrival, Backlog, Carrier, ContactState, Event, Verdict};
@@ -29,6 +32,7 @@ use fault::Fault;
 use handshake::{Credentials, Handshake};
 pub use io::{Connection, Input, LARGEST_CONTROL_BYTES, Output};
 use keeping::Keeping;
+use lag::Lag;
 use link::Link;
 pub use neighbour::Foreign;
 use neighbour::Neighbour;
@@ -51,6 +55,7 @@ pub struct Streams {
     handshakes: Vec<Handshake>,
     /// Every heartbeat and dial happens on this tick, so an idle node wakes once a second.
     next_tick: Instant,
+    lag: Lag,
     last_serial: u16,
     /// The backlog's revision when it was last looked over.
     revision: Option<u64>,
@@ -74,6 +79,7 @@ impl Streams {
             links: Neighbour::all(plan, id, foreign).map(Link::new).collect(),
             handshakes: Vec::new(),
             next_tick: now,
+            lag: Lag::default(),
             last_serial: 0,
             revision: None,
             outbox: Outbox::default(),
@@ -206,7 +212,8 @@ impl Streams {
         let Some(place) = won.link.and_then(|link| self.place(link)) else { return };
         let link = &mut self.links[place];
         self.last_serial = self.last_serial.wrapping_add(1);
-        let session = Session::new(now, won.connection, self.last_serial, &link.neighbour, terms);
+        let mut session = Session::new(now, won.connection, self.last_serial, &link.neighbour, terms);
+        session.ask_grace(self.lag.grace_s());
         link.begin(now, session, &mut self.outbox);
         if !won.unread.is_empty() {
             link.receive(now, &won.unread, &mut self.outbox);
@@ -220,12 +227,18 @@ impl Streams {
     }
 
     fn tick(&mut self, now: Instant, backlog: &mut dyn Backlog) {
+        // With no links, nothing has asked to be woken for it.
+        if !self.links.is_empty() {
+            self.lag.note_tick(now, self.next_tick);
+        }
+        let grace_s = self.lag.grace_s();
         self.next_tick = now + TICK;
         shrink_if_empty(&mut self.outbox.events);
         shrink_if_empty(&mut self.outbox.outputs);
         if !self.handshakes.is_empty() {
             let patience = |link: &Link| dial_timeout(&link.neighbour.spec) + link.neighbour.round_trip();
-            let patience = self.links.iter().map(patience).max().unwrap_or(TICK);
+            let patience =
+                self.links.iter().map(patience).max().unwrap_or(TICK) + Duration::from_secs(grace_s.into());
             self.fail_handshakes(Fault::HandshakeTimeout, |handshake| now - handshake.last_step >= patience);
         }
         for link in &mut self.links {
@@ -236,7 +249,7 @@ impl Streams {
                 handshake.link == Some(link.neighbour.link) && handshake.is_greeted() && is_lively
             };
             if link.session.is_some() {
-                link.beat(now, backlog, &mut self.outbox);
+                link.beat(now, grace_s, backlog, &mut self.outbox);
             } else if !self.handshakes.iter().any(is_answered) {
                 link.redial(now, &mut self.outbox);
             }

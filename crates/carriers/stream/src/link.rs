@@ -124,7 +124,8 @@ impl Link {
     }
 
     /// The heartbeat follows a drive, so that it never comes ahead of the dialler's proof.
-    pub fn beat(&mut self, now: Instant, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
+    pub fn beat(&mut self, now: Instant, grace_s: u8, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
+        self.session.iter_mut().for_each(|session| session.ask_grace(grace_s));
         self.drive(now, backlog, outbox);
         if let Some(session) = &mut self.session {
             session.sender.shrink();

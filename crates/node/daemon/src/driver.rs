@@ -35,7 +35,7 @@ use crate::problems::{Concern, Problems};
 use crate::setup::{Setup, Worked};
 use crate::{apps, http, links, rounds, stick};
 
-/// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
+/// The longest that one batch keeps taking inputs, while the node keeps up. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
 
 /// The runtime that a daemon is meant for: one thread, and a few more only while they block.
@@ -233,7 +233,11 @@ impl Daemon {
     /// It may be dropped at any moment, as nothing is acknowledged before it is on disk.
     pub async fn run(mut self) -> Infallible {
         loop {
+            let began = self.uptime.now();
             self.drive();
+            // Inputs get as long as the drive took. Otherwise a slow node would work out its routes afresh for each
+            // piece of news, while its peers' heartbeats lay unread.
+            let batch_time = BATCH_TIME.max(self.uptime.now() - began);
             // Lets the sockets' tasks write, and read more.
             tokio::task::yield_now().await;
             tokio::select! {
@@ -242,7 +246,7 @@ impl Daemon {
                 Some(event) = self.events.1.recv() => self.handle_event(event),
                 () = self.uptime.sleep_until(self.node.deadline()) => {}
             }
-            let batch_ends = self.uptime.now() + BATCH_TIME;
+            let batch_ends = self.uptime.now() + batch_time;
             while let Ok(input) = self.prompt.1.try_recv() {
                 self.handle_input(input);
             }

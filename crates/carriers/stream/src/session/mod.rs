@@ -17,7 +17,7 @@ use harbor_carrier::{Backlog, ContactState};
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::remnants::Remnants;
-use crate::wire::payload::{Confirmation, Key};
+use crate::wire::payload::{Confirmation, Key, Payload};
 use crate::wire::tcpcl::{self, Message};
 use crate::{Connection, Fault};
 use beyond::Beyond;
@@ -93,6 +93,13 @@ impl Session {
         }
     }
 
+    /// This node is [behind](crate::lag) by so much, or no longer is.
+    pub fn ask_grace(&mut self, seconds: u8) {
+        if std::mem::replace(&mut self.watchdog.own_grace_s, seconds) != seconds && self.peer == Peer::Own {
+            self.writer.transfer(&Payload::Grace { seconds });
+        }
+    }
+
     /// Returns whether the bytes were more than a heartbeat.
     pub fn receive(
         &mut self,
@@ -140,6 +147,7 @@ impl Session {
                                 }
                             }
                         }
+                        Some(ForSender::Grace { seconds }) => self.watchdog.peers_grace_s = seconds,
                         Some(ForSender::Word(word)) => {
                             let plan = self.parley.as_mut().and_then(|parley| parley.hear(word));
                             outbox.plan = plan.or(outbox.plan.take());

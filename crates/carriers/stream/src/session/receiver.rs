@@ -43,6 +43,9 @@ pub enum ForSender {
     Mark(Mark),
     Remnants(Vec<(BundleId, u32)>),
     Confirmed(Vec<Confirmation>),
+    Grace {
+        seconds: u8,
+    },
     Word(Word),
     /// A foreign relay has brought something that no key opens.
     Unopened,
@@ -211,8 +214,10 @@ impl Receiver {
             return Err(Fault::OutOfTurn);
         }
         self.next_transfer += 1;
-        segment.earns_mark =
-            !matches!(payload, Payload::Mark { .. } | Payload::Remnants(_) | Payload::Confirmed(_));
+        segment.earns_mark = !matches!(
+            payload,
+            Payload::Mark { .. } | Payload::Remnants(_) | Payload::Confirmed(_) | Payload::Grace { .. }
+        );
         self.proofs.any = now;
         if is_own && segment.earns_mark {
             self.proofs.load = now;
@@ -248,7 +253,14 @@ impl Receiver {
             Payload::Remnants(list) if is_own && list.len() <= MOST_REMNANTS => {
                 return Ok(Some(ForSender::Remnants(list)));
             }
-            Payload::Mark { .. } | Payload::Remnants(_) | Payload::Probe | Payload::Confirmed(_) => {
+            Payload::Grace { seconds } if is_own && seconds <= crate::lag::MOST_GRACE_S => {
+                return Ok(Some(ForSender::Grace { seconds }));
+            }
+            Payload::Mark { .. }
+            | Payload::Remnants(_)
+            | Payload::Probe
+            | Payload::Confirmed(_)
+            | Payload::Grace { .. } => {
                 return Err(Fault::BadPayload);
             }
         }

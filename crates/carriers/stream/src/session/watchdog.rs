@@ -67,6 +67,9 @@ pub struct Watchdog {
     /// False for a foreign peer that has turned heartbeats off.
     has_heartbeat: bool,
     longest_silence: Duration,
+    /// What each end has asked for. It keeps a link from going down, and never from being suspect.
+    pub own_grace_s: u8,
+    pub peers_grace_s: u8,
     /// How often a transfer is sent whole before it is answered.
     legs: u32,
     /// How long a sound peer that owes an urgent answer may take over its next transfer.
@@ -92,6 +95,8 @@ impl Watchdog {
             has_heartbeat: !matches!(peer, Peer::Foreign { has_heartbeat: false, .. }),
             longest_silence: longest_gap(neighbour)
                 + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS).max(recovery),
+            own_grace_s: 0,
+            peers_grace_s: 0,
             legs: if peer == Peer::Own { 1 } else { 2 },
             silence: Alarm::default(),
             next_proof: neighbour.sending_time(sender::piece_bytes(sender::window_bytes(neighbour))),
@@ -118,15 +123,17 @@ impl Watchdog {
         {
             self.missed_answer = Alarm::default();
         }
+        let grace = Duration::from_secs(self.own_grace_s.max(self.peers_grace_s).into());
         let mut due = None;
         if self.has_heartbeat {
-            let silent_at = self.last_heard + self.longest_silence;
+            let silent_at = self.last_heard + self.longest_silence + grace;
             due = Some(self.silence.pending(now, silent_at).ok_or(Fault::Silent)?);
         }
         let Some(since) = awaited.since else { return Ok((ContactState::Up, due)) };
         let journey = neighbour.round_trip() + neighbour.sending_time(awaited.bytes);
         // The heartbeat's tick looks at this often enough.
-        if now >= since.max(proofs.load) + journey * self.legs + ANSWER_TIMEOUT.max(self.longest_silence) {
+        let patience = ANSWER_TIMEOUT.max(self.longest_silence) + grace;
+        if now >= since.max(proofs.load) + journey * self.legs + patience {
             return Err(Fault::Stalled);
         }
         let Some(sent) = awaited.urgent_since else { return Ok((ContactState::Up, due)) };

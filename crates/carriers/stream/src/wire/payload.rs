@@ -47,6 +47,10 @@ pub enum Payload {
     Probe,
     /// Across a foreign relay, in place of marks: what became of these transfers.
     Confirmed(Vec<Confirmation>),
+    /// Its sender is behind, and until the next of these may be silent for this much longer.
+    Grace {
+        seconds: u8,
+    },
 }
 
 /// It names the transfer by its session's salt too, as the relay may hand on either one long after.

@@ -116,6 +116,38 @@ fn a_machine_that_stalls_blames_no_peer() {
     assert_eq!((pair.a.states.len(), pair.b.states.len()), (1, 1));
 }
 
+/// One end runs only for a moment between stalls, which grow to 8 s.
+fn fall_behind(pair: &mut Pair, end: End) {
+    for stall_ms in [700, 700, 700, 1500, 4000, 8000, 3000, 8000] {
+        (pair.a.is_paused, pair.b.is_paused) = (end == End::A, end == End::B);
+        pair.run(millis(stall_ms));
+        (pair.a.is_paused, pair.b.is_paused) = (false, false);
+        pair.run(millis(10));
+    }
+}
+
+#[test]
+fn a_machine_that_falls_behind_keeps_its_link() {
+    for end in End::BOTH {
+        let mut pair = Pair::up(FIBER);
+        fall_behind(&mut pair, end);
+        assert_eq!((pair.a.states.len(), pair.b.states.len()), (1, 1));
+    }
+}
+
+#[test]
+fn a_cut_is_found_late_only_while_a_machine_is_behind_and_holds_up_no_emergency() {
+    for (calm, limit) in [(seconds(1), millis(32_010)), (seconds(62), millis(2010))] {
+        let mut pair = Pair::up(FIBER);
+        fall_behind(&mut pair, End::B);
+        pair.run(calm);
+        pair.set_cut(true);
+        pair.send(Kind::Emergency, 100);
+        let wait = pair.run_until(millis(260), |pair| pair.a.state() == Suspect).unwrap();
+        pair.run_until(limit - wait, |pair| pair.a.state() == Down && pair.b.state() == Down).unwrap();
+    }
+}
+
 #[test]
 fn a_paused_node_is_back_soon_after_it_wakes() {
     for end in End::BOTH {
