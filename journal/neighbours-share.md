@@ -11,6 +11,9 @@ A model did this work. [docs/internals/counties.md](../docs/internals/counties.m
 | A county between dropped mail | Repairs carry each such county in turn as a dead end. Receipts then go both ways | Diverting receipts on a trail's word, which a neighbour could forge |
 | Mail did not follow a resident into the other part of her county | Her proof goes round at the pace of a refresh, and her home sends spares | Sending the proof as news, which would slow a crowd's real news when its home has drowned |
 | A revocation ended all passes | A pass from her home's own key. A crowd of 200 then takes 23.1 s of air, against 23.2 s with no revocation | A secret sealed to each node in each plan, which grows with the region |
+| That pass was of no use once her home was gone, and a crowd of 300 waited over an hour | The home leaves its secret to its heirs over links | Asking first for the proofs of those whose mail waits, which tells a neighbour who has mail. A key shared with the first heir alone, which drowns with the home |
+| An evacuee's notes didn't go round a county that dropped them | Every two hours her roll also leaves out one county between, by lot, and so does each repair that her keeper sends on | Having the keeper trust the way that her roll came by, which a neighbour could forge |
+| Beyond a hop by radio, nobody knew which neighbour had brought a flood | The air carries that neighbour's row in the plan, for mail that is not urgent | Its code of 16 bits. Telling a flood by its deferral, which misses a slow one |
 
 ## What it costs
 

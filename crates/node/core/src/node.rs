@@ -131,7 +131,7 @@ impl<D: Disk> Node<D> {
 
     /// Without them, the node gives its residents no passes, and takes only their signatures from abroad.
     pub fn set_keys(&mut self, keys: &harbor_region::NodeKeys) {
-        self.whereabouts.pass_secrets = Some(keys.into());
+        self.whereabouts.passes.keys = Some(keys.clone());
     }
 
     /// A connection's first packet opens it.

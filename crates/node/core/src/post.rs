@@ -20,6 +20,7 @@ pub enum Topic {
     ToMirror,
     FromMirror,
     Calls,
+    Passes,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -110,12 +110,12 @@ impl Plan {
         self.past.revocations.range((node, number)..=(node, number.or(Some(u32::MAX)))).next().is_some()
     }
 
-    /// Whether the holder of a node's key or an operator's has been shut out. They keep the gossip key.
-    pub fn has_lost_a_key(&self) -> bool {
-        let is_revoked = |node| self.region.node(node).revoked && !self.region.is_guest(node);
-        self.succession.operator() != self.succession.founder()
-            || self.past.revocations.iter().any(|&(node, _)| !self.region.is_guest(node))
-            || self.region.node_ids().any(is_revoked)
+    /// How often the holder of a node's key or an operator's has been shut out. They keep the gossip key.
+    pub fn lost_keys(&self) -> usize {
+        let is_unnoted = |&node: &NodeId| self.region.node(node).revoked && !self.has_carried_out(node, None);
+        let noted = self.past.revocations.iter().map(|&(node, _)| node);
+        let nodes = noted.chain(self.region.node_ids().filter(is_unnoted));
+        self.succession.handovers.len() + nodes.filter(|&node| !self.region.is_guest(node)).count()
     }
 
     /// Whether this plan, and so each later one, refuses the holder's key.

@@ -167,8 +167,8 @@ fn an_emergency_finds_one_of_a_crowd_whose_notes_are_still_on_their_way() {
 }
 
 #[test]
-fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_but_only_to_their_home_once_their_county_has_lost_a_key() {
-    let airtime_s = |has_lost_a_key, is_home_gone| {
+fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_also_once_their_county_has_lost_a_key() {
+    let airtime_s = |has_lost_a_key, is_home_gone, has_heir_forgotten| {
         let mut story = Story::new([3, 0], &[(0, 1, WIFI), (0, 2, WIFI), (3, 4, WIFI)], &[&[2, 3]]);
         story.counties = ["coast", "coast", "coast", "hills", "hills"].map(String::from).into();
         story.region.nodes[1].revoked = has_lost_a_key;
@@ -177,14 +177,18 @@ fn passes_tell_of_a_crowd_in_a_fraction_of_the_air_but_only_to_their_home_once_t
             story.go(5, BOB, 2);
             story.at(9, Action::Kill(vec![NodeId(0)]));
         }
+        if has_heir_forgotten {
+            story.outage(2, [9, 10]);
+        }
         for who in (3..203).map(ResidentId) {
             story.go(10, who, 4);
         }
         (3..13).for_each(|who| _ = story.send(1500, [BOB, ResidentId(who)], 60));
         story.play(HOUR_S / 2, &["unshown=0"]).summary.channels.values().map(|it| it.airtime_s).sum::<f64>()
     };
-    let with_proofs = airtime_s(true, true);
-    for with_passes in [airtime_s(false, false), airtime_s(false, true), airtime_s(true, false)] {
+    let with_proofs = airtime_s(true, true, true);
+    for (has_lost_a_key, is_home_gone) in [(false, false), (false, true), (true, false), (true, true)] {
+        let with_passes = airtime_s(has_lost_a_key, is_home_gone, false);
         assert!(with_passes < with_proofs / 2.0, "{with_passes} s against {with_proofs} s");
     }
 }
@@ -234,7 +238,6 @@ fn texts_soon_find_a_crowd_abroad_whose_county_has_revoked_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "unshown is")]
-fn known_issue_texts_soon_find_a_crowd_abroad_whose_home_is_gone_after_a_revocation() {
+fn texts_soon_find_a_crowd_abroad_whose_home_is_gone_after_a_revocation() {
     texts_find_a_crowd_within_an_hour(true, true);
 }

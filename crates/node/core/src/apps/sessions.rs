@@ -126,7 +126,7 @@ impl Apps {
         };
         self.sessions.attached.insert(app, session);
         self.tell(app, ToApp::Attached);
-        if let Some(pass) = whereabouts.pass_of(cx, resident, attach.home) {
+        if let Some(pass) = whereabouts.passes.of(cx, resident, attach.home) {
             self.tell(app, ToApp::Pass(pass));
         }
     }

@@ -1,11 +1,11 @@
 //! Notes that cross a border.
 //!
 //! Another county's word must divert nobody's mail. So a shelter sends a *roll*, which is a batch with a tag from each
-//! resident's [`Pass`]. The *reply* says who has moved on, and whose tags the keeper couldn't check. Those are told of
+//! resident's [pass](super::passes). The *reply* says who has moved on, and whose tags the keeper couldn't check. Those are told of
 //! again in *proofs*, which carry their signatures and cost five times as much.
 
-use harbor_bundle::{Envelope, Mailbox, Pass, PassTag, ResidentKey, Signature, Whereabouts as Signed};
-use harbor_region::{NodeId, NodeKeys};
+use harbor_bundle::{Envelope, Mailbox, PassTag, ResidentKey, Signature, Whereabouts as Signed};
+use harbor_region::NodeId;
 use harbor_store::Disk;
 
 use super::batches::{self, Batch, bundle, is_staying, post};
@@ -66,30 +66,7 @@ pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>>
     postcard::to_extend(&roll, vec![ROLL_V1]).ok()
 }
 
-/// What passes come from.
-pub struct PassSecrets {
-    county: [u8; 32],
-    own: [u8; 32],
-}
-
-impl From<&NodeKeys> for PassSecrets {
-    fn from(keys: &NodeKeys) -> Self {
-        Self { county: *keys.gossip(), own: keys.pair_with(&keys.public()).derive("harbor home's passes 1") }
-    }
-}
-
 impl Whereabouts {
-    /// A thief could make any pass with the gossip key. So once a county has lost a key, a pass comes from its home's own,
-    /// and no other node can issue or check it.
-    pub fn pass_of<D>(&self, cx: &Context<D>, id: Sender, home: NodeId) -> Option<Pass> {
-        let plan = cx.routes.graph().plan();
-        let secrets =
-            self.pass_secrets.as_ref().filter(|_| plan.region.treaties.is_some() && !home.is_abroad())?;
-        let secret =
-            if plan.has_lost_a_key() { (home == cx.me).then_some(&secrets.own)? } else { &secrets.county };
-        Some(Pass::issue(secret, id.0, home))
-    }
-
     /// Whether it is worth keeping for the home. `None` if it is malformed.
     pub(super) fn open_from_abroad<D: Disk>(
         &mut self,
@@ -121,7 +98,7 @@ impl Whereabouts {
         for ((id, stamp_ms), tag) in batches::stamps(&notes).zip(tags) {
             let known = cx.directory.get(id).filter(|known| known.home == home);
             let is_proved =
-                || self.pass_of(cx, id, home).is_some_and(|pass| Some(pass.tag(at, stamp_ms)) == tag);
+                || self.passes.of(cx, id, home).is_some_and(|pass| Some(pass.tag(at, stamp_ms)) == tag);
             match known.and_then(|known| known.note.as_ref()).filter(|note| note.stamp_ms >= stamp_ms) {
                 None if is_proved() => {
                     self.learn(cx, id, home, Note { at, stamp_ms, signed: None });

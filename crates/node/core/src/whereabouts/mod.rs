@@ -15,6 +15,7 @@ pub mod detours;
 mod directory;
 pub mod gossip;
 mod inquiries;
+mod passes;
 mod refreshing;
 mod register;
 pub mod releases;
@@ -37,6 +38,7 @@ use directory::Resident;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;
 use inquiries::Inquiries;
+use passes::Passes;
 use register::Register;
 
 /// A node speaks for a visitor for this long after they were last attached. Its word lasts as long, so a
@@ -71,7 +73,7 @@ pub struct Whereabouts {
     inquiries: Inquiries,
     /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
-    pub pass_secrets: Option<abroad::PassSecrets>,
+    pub passes: Passes,
 }
 
 impl Whereabouts {
@@ -82,7 +84,7 @@ impl Whereabouts {
             register: Register::default(),
             inquiries: Inquiries::default(),
             superseded: Vec::new(),
-            pass_secrets: None,
+            passes: Passes::default(),
         }
     }
 
@@ -90,13 +92,19 @@ impl Whereabouts {
         self.announcements.drive(cx);
         self.gossip(cx);
         self.register.drive(cx);
+        self.passes.drive(cx);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        [self.announcements.deadline(), self.gossip.deadline(), self.register.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.announcements.deadline(),
+            self.gossip.deadline(),
+            self.register.deadline(),
+            self.passes.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn poll_superseded(&mut self) -> Option<AppId> {

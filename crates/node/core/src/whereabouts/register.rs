@@ -188,7 +188,7 @@ impl Whereabouts {
     }
 }
 
-fn linked_heirs<D>(cx: &mut Context<D>) -> Vec<NodeId> {
+pub(super) fn linked_heirs<D>(cx: &mut Context<D>) -> Vec<NodeId> {
     let has_link = cx.routes.reach().iter().filter(|&&is_reached| is_reached).nth(1).is_some();
     let mut heirs = if has_link { cx.routes.graph().plan().heirs(cx.me).to_vec() } else { Vec::new() };
     heirs.retain(|&heir| is_linked(cx, heir));
