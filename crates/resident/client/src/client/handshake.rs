@@ -12,13 +12,18 @@ use harbor_bundle::{BundleId, Instant, Kind, Lifetime};
 use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use super::{Client, next_stamp_ms};
-use crate::seal::{Binding, Key, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
+use crate::seal::{Binding, Branch, Key, Leaf, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sealed, Sealing};
-use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer, Oldest};
+use crate::wire::{Answer, Check, Form, Handshake, Header, MOST_RUNS, Offer, Oldest};
 use crate::{Discard, Error, Purpose, Storage, Trust};
 
 /// A clock may read any year, and must leave room for the stamps after it.
 const LATEST_STAMP_MS: u64 = 1 << 47;
+
+/// It gives away nothing of the leaf's keys.
+fn check_of(ratchet: u64, leaf: &Leaf) -> Option<Print> {
+    Some(Check::implied(Some((ratchet, &leaf.key(Some(Branch(0)))?)), b"harbor ratchet in use").print)
+}
 
 impl<S: Storage> Client<S> {
     /// If they may have forgotten us, the offer says who we are.
@@ -48,7 +53,14 @@ impl<S: Storage> Client<S> {
             stamp: sending.offer_stamp,
             public: self.fresh_public(&secret),
             next: sending.count + 1,
-            ratchet: sending.ratchet.as_ref().map(|ratchet| ratchet.id),
+            ratchet: sending.ratchet.as_ref().map(|it| {
+                (
+                    it.id,
+                    it.step(sending.count + 1)
+                        .and_then(|step| check_of(it.id, &step.leaf()))
+                        .unwrap_or_default(),
+                )
+            }),
             oldest: oldest.map(|(_, message, Sealed { number, ratchet, sealing, .. })| {
                 let stamp = self.naming_of(&message).stamp(number, None, false);
                 Oldest {
@@ -169,15 +181,27 @@ impl<S: Storage> Client<S> {
             offer: print,
             public: self.fresh_public(&secret),
             can_open: (has_oldest || has_key)
-                && offer.ratchet.map_or(Ok(true), |id| self.knows_ratchet(conversation, id))?,
+                && offer.ratchet.map_or(Ok(true), |it| self.shares_ratchet(conversation, it, offer.next))?,
             has_oldest,
             runs: log.runs_among(oldest..offer.next, mark).take(MOST_RUNS).collect(),
         };
         let ratchet = Ratchet::new(answer.ratchet_id(offer.stamp), offer.next, root);
-        let left = conversation.inbox.add_ratchet(ratchet, offer.ratchet);
+        let left = conversation.inbox.add_ratchet(ratchet, offer.ratchet.map(|(id, _)| id));
         self.retire(incoming.now, conversation.handle, left)?;
         self.post_handshake(Kind::Receipt, conversation, Some(their_handle), &Handshake::Answer(answer));
         Ok(())
+    }
+
+    /// Two lives that answer one offer give their ratchets the same id one time in 65,536. Only an offerer who has gone
+    /// back in time can name a number whose key is gone.
+    fn shares_ratchet(
+        &self,
+        conversation: &Conversation,
+        (id, check): (u64, Print),
+        next: u32,
+    ) -> Result<bool, Error> {
+        let ours = self.leaf_of(conversation, id, next)?.and_then(|leaf| check_of(id, &leaf));
+        Ok(self.knows_ratchet(conversation, id)? && ours.is_none_or(|ours| ours == check))
     }
 
     fn fresh_public(&mut self, secret: &Secret) -> [u8; 32] {
@@ -277,4 +301,45 @@ pub fn acquaint<S: Storage>(a: &mut Client<S>, b: &mut Client<S>, now: Instant) 
         client.stats = crate::Stats::default();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use harbor_region::NodeId;
+
+    use super::*;
+    use crate::{Event, Identity, MemoryStorage};
+
+    /// Whether Ana's next handshake tells her to seal again, if Ben's ratchet has her id and perhaps another root.
+    fn finds_restore(has_other_root: bool) -> Result<bool, Error> {
+        let now = Instant::from_micros(1 << 50);
+        let open =
+            |it| Client::open(Identity::new([it; 32], NodeId(0)), MemoryStorage::default(), [it; 32], now);
+        let mut apps = [open(1)?, open(2)?];
+        let [ana, ben] = &mut apps;
+        acquaint(ana, ben, now)?;
+        ben.with(0, |ben, Conversation { inbox, .. }| {
+            if has_other_root {
+                inbox.ratchets[0] = Ratchet::new(inbox.ratchets[0].id, 1, ben.random.draw());
+            }
+            Ok(())
+        })?;
+        ana.with(0, |ana, conversation| {
+            ana.offer(now, conversation, false);
+            Ok(())
+        })?;
+        for side in [0, 1] {
+            for (_, envelope, _) in std::mem::take(&mut apps[side].link.unsaved) {
+                let delivery = Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false };
+                apps[1 - side].handle_delivery(now, &delivery)?;
+            }
+        }
+        apps[0].drive(now)?;
+        Ok(std::iter::from_fn(|| apps[0].poll_event()).any(|it| matches!(it, Event::Restored { .. })))
+    }
+
+    #[test]
+    fn another_lifes_ratchet_with_the_same_id_does_not_pass_for_the_one_in_use() {
+        assert_eq!([false, true].map(|it| finds_restore(it).unwrap()), [false, true]);
+    }
 }

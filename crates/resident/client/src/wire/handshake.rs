@@ -36,8 +36,8 @@ pub struct Offer {
     pub public: [u8; 32],
     /// The first number for which the new ratchet has a key.
     pub next: u32,
-    /// The ratchet in use. Any that was offered after it was never taken up.
-    pub ratchet: Option<u64>,
+    /// The ratchet in use, and a check of its key for `next`. Any that was offered after it was never taken up.
+    pub ratchet: Option<(u64, Print)>,
     pub oldest: Option<Oldest>,
     /// Names a restore from a backup, in which the offerer may have lost the keys of the other direction.
     pub restore: Option<u64>,
@@ -69,7 +69,7 @@ pub struct Answer {
 
 impl Answer {
     /// Rises with the offers' stamps. A restored app may answer one offer twice, and the two ratchets
-    /// must not pass for each other, so some of the answer's key goes into it.
+    /// must not pass for each other, so some of the answer's key goes into it. Where that is the same, the next offer's check differs.
     pub fn ratchet_id(&self, stamp: u64) -> u64 {
         stamp << 16 | u64::from(u16::from_le_bytes([self.public[0], self.public[1]]))
     }
