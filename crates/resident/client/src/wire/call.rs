@@ -332,7 +332,11 @@ impl CallText {
             self.follows.is_some(),
         ];
         let flags = flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
-        let repeat = if self.signature.is_some() { SIGNED } else { self.nonce.min(LONG_REPEAT) };
+        let repeat = match self.nonce {
+            _ if self.signature.is_some() => SIGNED,
+            SIGNED if self.form != Self::EARLIER => LONG_REPEAT,
+            nonce => nonce.min(LONG_REPEAT),
+        };
         let mut bytes = vec![flags | (repeat << REPEAT_SHIFT) as u8];
         if self.signature.is_some() || repeat == LONG_REPEAT {
             put(&mut bytes, &self.nonce);
