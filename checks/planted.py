@@ -78,6 +78,14 @@ def forge_a_sender(facts: Facts) -> None:
     first(facts, "text")[1].line["contact"] = facts.people["day"].key
 
 
+def lose_one_copy_of_a_post(facts: Facts) -> None:
+    facts.record.events.remove(first(facts, "post")[1])
+
+
+def post_to_a_removed_member(facts: Facts) -> None:
+    facts.record.add(replace(first(facts, "post")[1], resident="eve", device="eve"))
+
+
 def refuse_an_emergency(facts: Facts) -> None:
     facts.own_line(first(facts, "emergency")[0])["state"] = "refused"
 
@@ -117,6 +125,8 @@ PLANTED: dict[Callable[[Facts], None], Rule] = {
     alter_a_file: judge.only_true_mail_is_shown,
     show_to_another: judge.only_true_mail_is_shown,
     forge_a_sender: judge.only_true_mail_is_shown,
+    lose_one_copy_of_a_post: judge.all_mail_arrives,
+    post_to_a_removed_member: judge.only_true_mail_is_shown,
     refuse_an_emergency: judge.only_files_are_refused,
     keep_a_call_from_a_colleague: judge.all_calls_arrive,
     lose_a_mark: judge.colleagues_agree,

@@ -8,7 +8,7 @@ from typing import Any, Literal, TypeVar
 
 T = TypeVar("T")
 Json = dict[str, Any]
-Kind = Literal["text", "emergency", "file", "call", "reply"]
+Kind = Literal["text", "emergency", "file", "call", "reply", "post"]
 
 
 @dataclass
@@ -20,7 +20,7 @@ class Person:
 
 @dataclass
 class Sent:
-    """`content` is a text, or a file's hash. No two are alike."""
+    """`content` is a text, or a file's hash. No two are alike, so a post's has its reader's name too."""
 
     at_ms: int
     sender: str

@@ -162,6 +162,8 @@ class Resident:
         content = line["text"]
         if line["file"] and line["state"] == "received":
             content = digest(base64.b64decode(self._exchange({"do": "file", "message": line["id"]})))
+        if line["group"] and line["state"] == "received":
+            content = copy_for(self.name, content)
         seen = Seen(now_ms(), self.name, self.device, line, content, is_last_listing)
         self._record.add(seen)
         return seen
@@ -193,6 +195,23 @@ class Resident:
     def reply(self, call: Json, caller: "Resident", text: str) -> Sent:
         return self._send(call["contact"], caller.name, "reply", {"text": text}, text)
 
+    def make_group(self, name: str, others: list["Resident"]) -> str:
+        members = [other.card for other in others]
+        made = self.ask({"do": "make_group", "label": next(self._labels), "name": name, "members": members})
+        return str(made["key"])
+
+    def members_of(self, group: str) -> set[str]:
+        lists = [it["group"]["members"] for it in self.script_lines("list") if it["key"] == group]
+        return {it["key"] for members in lists for it in members if it["standing"] == "listed"}
+
+    def post(self, group: str, readers: list["Resident"], text: str) -> None:
+        """The record has a message for each who should get it, whatever list the app has."""
+        with self.writing:
+            label, body = next(self._labels), {"text": text}
+            line = self.ask({"do": "send", "contact": group, "label": label, "content": body})
+            for reader in readers:
+                self._sent(line, reader.name, "post", copy_for(reader.name, text))
+
     def send_by_script(self, to: "Resident", text: str) -> Sent:
         with self.writing:
             (line,) = self.script_lines("send", "--to", to.card, "--until", "waiting", text)
@@ -215,6 +234,10 @@ class Resident:
         sent = Sent(now_ms(), self.name, self.device, line["id"], recipient, kind, content, with_name)
         self._record.add(sent)
         return sent
+
+
+def copy_for(reader: str, text: str) -> str:
+    return f"{text} for {reader}"
 
 
 def digest(data: bytes) -> str:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 from .air import Air
+from .group import Group
 from .judge import unfinished
 from .network import PLAN, REGION, Disk
 from .program import PATIENCE_S, CommandError, until
@@ -40,6 +41,7 @@ class Story:
             self.dark_desk,
             *([self.silent_desk] if self.town.size.plays_slow_acts else []),
             self.restore,
+            Group(self.town).crossing_changes,
             self.revocation,
             self.faults,
             self.calm,

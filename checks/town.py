@@ -78,10 +78,10 @@ class Town:
         with ThreadPoolExecutor() as pool:
             list(pool.map(self._settle_in, self.people.values()))
         for person in self.people.values():
-            self._keep_up(person.look, lambda: 0.25)
+            self.keep_up(person.look, lambda: 0.25)
         for person in self.chatters:
             dice = random.Random(self.dice.random())
-            self._keep_up(partial(self._chat, person, dice), partial(dice.expovariate, 1 / self.size.gap_s))
+            self.keep_up(partial(self._chat, person, dice), partial(dice.expovariate, 1 / self.size.gap_s))
         attached = until(lambda: all(person.status.get("gateway") for person in self.people.values()))
         self.record.observe("running", "every app attaches", attached)
 
@@ -93,7 +93,7 @@ class Town:
         person.start()
         self.record.add(Person(person.name, person.status["me"]["key"], DISPATCHERS.get(person.name)))
 
-    def _keep_up(self, step: Callable[[], None], gap_s: Callable[[], float]) -> None:
+    def keep_up(self, step: Callable[[], None], gap_s: Callable[[], float]) -> None:
         def repeat() -> None:
             while self._is_open:
                 try:
