@@ -52,9 +52,20 @@ The price is repair. These are 3,000 of the random trials below, in which one of
 
 That rule raises the cost of two crossing additions in a group of 32 from 165 messages to 196. A first try forgot those who had written during the block and were not on her list, and some lists then differed for good.
 
-No design closes the third column. Suppose that she learns of a change from a member who then goes for good, and that nobody else who knows of it lists him. If her app is off from then on, his list never gets that change.
+No design closes all of the third column. Suppose that she learns of a change from a member who then goes for good, and that nobody else who knows of it lists him. If her app is off from then on, his list never gets that change.
 So if it does get it, he knows that her app ran. We choose secrecy: his list waits for the block's end, and she sends him no posts in any case.
-The first column could be narrowed by sending the whole list with each probe, as she could take that in silence. That is the cost which probes exist to avoid, and it was not built. Until a post shows the difference, such a member is one who has yet to hear of a change.
+
+We first took that argument to cover every case in the table. [Another model traced them](checks/eased-tests.md), and many needed no word from her at all. In four, a post was shown to someone who was out of the group. Three more rules mend those, and none makes her app send anything.
+
+| rule, added to those above it | first column | third column | a post is shown to someone who is out |
+| --- | --- | --- | --- |
+| None | 8 | 23 | 4 |
+| Whoever gets no receipt for a probe sends the whole list | 13 | 15 | 4 |
+| A change that overtook an invitation is kept, and heard again | 5 | 15 | 1 |
+| Someone who has left tells those who are added meanwhile | 4 | 16 | 0 |
+
+The last column is also 0 in 20,000 trials. The first column grew because she now adds someone whom she had denied, and may not say so on a blocked member's word. Their lists are the same, and one post clears the mark. That is all four that are left.
+A closed app gives no receipt either, and a full list is 1.5 kB. So it waits six hours unless IP reaches that member, and follows only probes, which a lone change doesn't cause. Sending it with every probe is the cost that probes exist to avoid.
 
 A changed app can still tell only her of a change, and see whether it comes back after her next post. That follows from taking his word at all. It tells him less than a receipt does, which any new key can get from her.
 

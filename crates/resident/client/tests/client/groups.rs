@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbor_bundle::Class;
-use harbor_bundle::app::Refusal;
+use harbor_bundle::app::{Outlook, Refusal};
 use harbor_client::{
     Body, Draft, Error, Event, Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup,
     MOST_MEMBERS, Member, MessageId, Part, Post, Trust,
@@ -11,7 +11,7 @@ use harbor_client::{
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::world::{A, B, C, World, secs};
+use crate::world::{A, B, C, Parcel, World, secs};
 
 const D: usize = 3;
 const E: usize = 4;
@@ -44,6 +44,21 @@ impl World {
         let outcome = self.apps[who].edit_group(self.now, FAMILY, edit);
         self.pump(who);
         outcome
+    }
+
+    /// Everything else arrives, and has its answers, before the mail that is now on its way between these two.
+    fn overtake(&mut self, [from, to]: [usize; 2], meanwhile: impl FnOnce(&mut Self) -> Result<(), Error>) {
+        let is_late = |it: &Parcel| it.sender == Some(from) && self.recipient(it) == to;
+        let (late, early): (Vec<_>, _) = self.air.iter().cloned().partition(is_late);
+        self.air = early;
+        self.flush();
+        meanwhile(self).expect("they are a member");
+        for _ in 0..10 {
+            self.flush();
+            self.wait(secs(60));
+        }
+        self.air.extend(late);
+        self.calm(10);
     }
 
     fn rename(&mut self, who: usize, name: &str) -> Result<(), Error> {
@@ -382,6 +397,56 @@ fn nothing_that_a_blocked_member_says_makes_her_app_send_anything() -> Result<()
 }
 
 #[test]
+fn a_blocked_newcomers_change_counts_although_it_overtook_his_addition() -> Result<(), Error> {
+    let mut world = World::with_group(4, 3);
+    world.block(A, D)?;
+    world.edit(B, &[D], &[])?;
+    world.overtake([B, A], |world| world.edit(D, &[], &[C]));
+    world.assert_members(&[A, B, D]);
+    Ok(())
+}
+
+#[test]
+fn a_change_across_a_block_counts_although_it_overtook_the_invitation() -> Result<(), Error> {
+    for (blocker, blocked) in [(A, D), (D, A)] {
+        let mut world = World::with_group(4, 3);
+        world.block(blocker, blocked)?;
+        world.edit(B, &[D], &[])?;
+        world.overtake([B, D], |world| world.edit(A, &[], &[C]));
+        world.assert_members(&[A, B, D]);
+    }
+    Ok(())
+}
+
+#[test]
+fn her_newcomer_hears_that_a_blocked_member_had_just_left() -> Result<(), Error> {
+    let mut world = World::with_group(3, 2);
+    world.block(A, B)?;
+    world.edit(A, &[C], &[])?;
+    world.edit(B, &[], &[B])?;
+    world.calm(10);
+    world.assert_members(&[A, C]);
+    Ok(())
+}
+
+#[test]
+fn she_gets_a_change_that_only_a_blocked_member_took_and_later_if_that_needs_the_air() -> Result<(), Error> {
+    let slow = Outlook::Slow { wait: secs(10), is_last_mile: false };
+    for (outlook, minutes) in [(Outlook::Fast, 1), (slow, 355)] {
+        let mut world = World::with_group(4, 3);
+        world.outlook = outlook;
+        world.block(A, B)?;
+        world.edit(C, &[D], &[])?;
+        world.edit(A, &[], &[C])?;
+        world.calm(minutes);
+        assert_eq!([A, B].map(|who| world.listed(who)), [vec![A, B], vec![A, B, D]]);
+        world.calm(10);
+        assert_eq!(world.listed(A), [A, B, D]);
+    }
+    Ok(())
+}
+
+#[test]
 fn what_a_block_kept_apart_agrees_when_it_ends() -> Result<(), Error> {
     let mut world = World::with_group(2, 2);
     world.block(A, B)?;
@@ -423,49 +488,58 @@ fn names_that_someone_blocked_wrote_are_not_shown_at_second_hand() -> Result<(),
     Ok(())
 }
 
+const APPS: usize = 6;
+
+/// Random changes, restarts and deliveries, and then a calm. With `has_block`, A has blocked B and D.
+fn after_random_changes(seed: u64, has_block: bool) -> World {
+    let (mut world, rng) = (World::with_group(APPS, 3), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+    // Someone who has blocked another takes no invitation from them, so she is never removed.
+    if has_block {
+        [B, D].into_iter().for_each(|other| world.block(A, other).unwrap());
+    }
+    let share = rng.random_range(0.05..0.7);
+    for step in 0..rng.random_range(2..25) {
+        let [who, other] = [(); 2].map(|()| rng.random_range(0..APPS));
+        let outcome = match rng.random_range(0..9) {
+            0..4 => world.edit(who, &[other], &[]),
+            4..6 if has_block && other == A => Ok(()),
+            4..6 => world.edit(who, &[], &[other]),
+            6 => world.rename(who, &step.to_string()),
+            7 => world.post(who, "ok"),
+            _ => {
+                world.restart(who);
+                Ok(())
+            }
+        };
+        assert!(matches!(outcome, Ok(()) | Err(Error::Group(_))));
+        let mut air = world.take_air();
+        air.shuffle(rng);
+        for parcel in air {
+            match rng.random_bool(share) {
+                true => _ = world.hand(world.recipient(&parcel), &parcel),
+                false => world.air.push(parcel),
+            }
+        }
+        world.wait(secs(rng.random_range(0..5)));
+    }
+    world.air.shuffle(rng);
+    world.calm(30);
+    world
+}
+
 /// With no block, nobody writes after the changes, so only the apps' own words can bring the lists together.
 #[test]
 fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
-    const APPS: usize = 6;
     let seeds = std::env::var("GROUP_SEEDS").map_or(40, |count| count.parse().unwrap());
     for (seed, has_block) in (0..seeds).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let (mut world, rng) =
-            (World::with_group(APPS, 3), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
-        // Someone who has blocked another takes no invitation from them, so she is never removed.
-        if has_block {
-            [B, D].into_iter().for_each(|other| world.block(A, other).unwrap());
-        }
-        let share = rng.random_range(0.05..0.7);
-        for step in 0..rng.random_range(2..25) {
-            let [who, other] = [(); 2].map(|()| rng.random_range(0..APPS));
-            let outcome = match rng.random_range(0..9) {
-                0..4 => world.edit(who, &[other], &[]),
-                4..6 if has_block && other == A => Ok(()),
-                4..6 => world.edit(who, &[], &[other]),
-                6 => world.rename(who, &step.to_string()),
-                7 => world.post(who, "ok"),
-                _ => {
-                    world.restart(who);
-                    Ok(())
-                }
-            };
-            assert!(matches!(outcome, Ok(()) | Err(Error::Group(_))));
-            let mut air = world.take_air();
-            air.shuffle(rng);
-            for parcel in air {
-                match rng.random_bool(share) {
-                    true => _ = world.hand(world.recipient(&parcel), &parcel),
-                    false => world.air.push(parcel),
-                }
-            }
-            world.wait(secs(rng.random_range(0..5)));
-        }
-        world.air.shuffle(rng);
-        world.calm(30);
+        let mut world = after_random_changes(seed, has_block);
         if has_block {
             // Nothing is repaired across a block, so the rest may need a post to see that they differ.
-            (0..APPS).for_each(|who| _ = world.post(who, "ok"));
+            let outsiders = Vec::from_iter((0..APPS).filter(|&who| world.family(who).is_none()));
+            (0..APPS).for_each(|who| _ = world.post(who, "last"));
             world.calm(30);
+            let mut leaks = outsiders.iter().flat_map(|&who| world.posts(who));
+            assert!(!leaks.any(|(_, text)| text == "last"), "seed {seed}");
             let is_blocked = |pair: &_| matches!(pair, (A, B | D) | (B | D, A));
             assert!(world.pairs_apart(true).iter().all(is_blocked), "seed {seed}");
             [B, D].into_iter().for_each(|other| world.trust(A, other, Trust::Accepted).unwrap());
@@ -475,5 +549,13 @@ fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
         let sent = world.messages_sent();
         world.calm(30);
         assert_eq!(world.messages_sent(), sent, "seed {seed}: they never fall silent");
+    }
+}
+
+#[test]
+#[should_panic(expected = "seed 282")]
+fn known_issue_lists_agree_during_a_block_with_no_further_post() {
+    for seed in 0..3000 {
+        assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");
     }
 }

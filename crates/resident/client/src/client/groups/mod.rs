@@ -6,16 +6,20 @@
 //! | `list` | The name and the members, as a value that only grows |
 //! | `word` | What apps say about it |
 //! | `replica` | When they say it, so that all come to agree |
+//! | `early` | Changes that came before they could be taken |
 //! | `acts` | What the resident does |
 
 mod acts;
+mod early;
 mod list;
 mod replica;
 mod word;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use early::Arrival;
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, ResidentKey};
 use list::{Author, Entry, List, start_of};
 use replica::Replica;
@@ -98,7 +102,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn groups_deadline(&self) -> Option<Instant> {
-        self.groups.replicas.values().filter_map(|replica| replica.due).min().filter(|_| self.may_keep_up())
+        self.groups.replicas.values().filter_map(Replica::deadline).min().filter(|_| self.may_keep_up())
     }
 
     /// Acts on the events that are about to be committed, and says what is due.
@@ -116,11 +120,10 @@ impl<S: Storage> Client<S> {
         let mut news = Vec::new();
         for index in 0..self.events.staged.len() {
             match self.events.staged[index] {
-                Event::Shown { from, pos, age, ref body, .. } if let Some(said) = Said::of(body) => news
-                    .extend(
-                        self.hear_of_group(now, from, Some((pos, age)), said)?
-                            .map(|event| (index + 1, event)),
-                    ),
+                Event::Shown { from, pos, age, ref body, .. } if let Some(said) = Said::of(body) => {
+                    let events = self.hear_of_group(now, Arrival { from, shown: Some((pos, age)), said })?;
+                    news.extend(events.into_iter().map(|event| (index + 1, event)));
+                }
                 Event::Restored { contact } | Event::Forked { from: contact, .. } => {
                     self.note_in_groups(|replica| replica.note_restore_of(now, contact))
                 }
@@ -129,19 +132,28 @@ impl<S: Storage> Client<S> {
                 {
                     self.note_in_groups(|replica| replica.note_failure(now, id))
                 }
+                Event::Delivered { id } if id >= MessageId::FIRST_OF_GROUPS => {
+                    self.note_in_groups(|replica| replica.note_delivery(id))
+                }
+                Event::Outlook { to_home: home, outlook: Outlook::Fast } => {
+                    let names = [home, self.full_name(home)];
+                    self.note_in_groups(|replica| replica.note_fast_path(now, |it| names.contains(&it)))
+                }
                 _ => {}
             }
         }
         // A change stands before the posts that came after it.
         news.into_iter().rev().for_each(|(index, event)| self.events.staged.insert(index, event));
         for (from, said) in std::mem::take(&mut self.groups.overheard) {
-            // They can't bring her into a group.
-            if self.groups.replicas.get(&said.group).is_some_and(|replica| replica.list.has(&me)) {
-                let event = self.hear_of_group(now, from, None, said)?;
-                self.events.staged.extend(event);
+            // They can't bring her into a group, but their change may have overtaken her invitation.
+            if matches!(said.word, Word::Change(_))
+                || self.groups.replicas.get(&said.group).is_some_and(|replica| replica.list.has(&me))
+            {
+                let events = self.hear_of_group(now, Arrival { from, shown: None, said })?;
+                self.events.staged.extend(events);
             }
         }
-        let is_due = |replica: &Replica| replica.due.is_some_and(|at| at <= now) && self.may_keep_up();
+        let is_due = |replica: &Replica| replica.deadline().is_some_and(|at| at <= now) && self.may_keep_up();
         for id in self.groups.those(is_due) {
             self.with_group(id, |client, replica| {
                 for (to, word) in replica.settle(now, me) {
@@ -170,17 +182,28 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// `shown` has the word's position and age, unless a block has discarded it.
-    fn hear_of_group(
+    /// Hears a word, and then any earlier ones that had to wait for it.
+    fn hear_of_group(&mut self, now: Instant, arrival: Arrival) -> Result<Vec<Event>, Error> {
+        let (mut ripe, mut events) = (VecDeque::from([arrival]), Vec::new());
+        while let Some(arrival) = ripe.pop_front() {
+            events.extend(self.hear_word(now, arrival, &mut ripe)?);
+        }
+        Ok(events)
+    }
+
+    fn hear_word(
         &mut self,
         now: Instant,
-        from: ResidentKey,
-        shown: Option<(u64, Duration)>,
-        mut said: Said,
+        mut arrival: Arrival,
+        ripe: &mut VecDeque<Arrival>,
     ) -> Result<Option<Event>, Error> {
-        let (me, id) = (self.card().key, said.group);
-        let is_stranger = self.trust_of(&from)? == Trust::Stranger;
-        let most = if is_stranger { MOST_GROUPS_FOR_STRANGERS } else { MOST_GROUPS };
+        let (me, id, from) = (self.card().key, arrival.said.group, arrival.from);
+        let trust = self.trust_of(&from)?;
+        let most = if matches!(trust, Trust::Stranger | Trust::Blocked) {
+            MOST_GROUPS_FOR_STRANGERS
+        } else {
+            MOST_GROUPS
+        };
         if from.is_stand_in()
             || from == me
             || !self.groups.replicas.contains_key(&id) && !self.make_room(most)
@@ -190,9 +213,11 @@ impl<S: Storage> Client<S> {
         if let Some(handle) = self.book.handle_of(&from)
             && let Some(county) = self.book.read(&self.records, handle, |it| it.contact.card.home.county())?
         {
-            said.name_homes_in(county);
+            arrival.said.name_homes_in(county);
         }
         self.with_group(id, |client, replica| {
+            replica.early.keep_if_early(&replica.list, &me, &arrival);
+            let (shown, mut said) = (arrival.shown.filter(|_| trust != Trust::Blocked), arrival.said);
             let before = replica.view(id, &me);
             let (title, hides_title) =
                 (replica.list.title.clone(), client.hide_blocked_names(&replica.list, from, &mut said)?);
@@ -208,6 +233,7 @@ impl<S: Storage> Client<S> {
             if !client.is_displaced() {
                 heard.replies.into_iter().try_for_each(|word| client.say(now, (id, replica), from, word))?;
             }
+            ripe.extend(replica.early.take_ripe(&replica.list, &me));
             let by = heard.is_first_hand.then_some(from);
             Ok((after != before).then(|| client.changed(after, by, heard.changes)))
         })

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::{Instant, ResidentKey};
+use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::early::Early;
 use super::list::{Digest, Entry, List, MOST_ENTRIES, Piece, Summary, is_in, start_of};
 use super::word::{Said, Word};
 use crate::{Group, GroupChange, GroupId, MOST_MEMBERS, MessageId};
@@ -22,6 +24,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 const RETELL: Duration = Duration::from_secs(3600);
 /// A change this old may be a node's repeat of one that its author has forgotten, so the author is probed.
 const STALE: Duration = Duration::from_secs(3600);
+/// A member who has blocked us pulls nothing, so one who confirms no probe for this long is sent the list unasked.
+const PATIENCE_OVER_IP: Duration = Duration::from_secs(120);
+/// More often their app is only closed, and a list is too long to put on a storm's radios for that.
+const PATIENCE: Duration = Duration::from_secs(6 * 3600);
 /// A removed member can make us probe those whom they claim to have removed only so often.
 const MOST_DISPUTES: u32 = 16;
 
@@ -30,8 +36,9 @@ pub struct Replica {
     pub list: List,
     /// The latest of the list's names that nobody who was blocked at the time has written.
     pub name: String,
+    pub early: Early,
     peers: BTreeMap<ResidentKey, Peer>,
-    pub due: Option<Instant>,
+    due: Option<Instant>,
     /// How many times in a row a member has been left for later, as another was asked the same.
     rounds: u32,
     /// The latest restore of this app that it has made up for.
@@ -55,6 +62,8 @@ struct Peer {
     owed: Owed,
     /// Our latest word to them.
     last: Option<MessageId>,
+    /// When they get the list, unless they have confirmed that word.
+    list_due: Option<Instant>,
     failures: u32,
     disputes: u32,
 }
@@ -138,6 +147,9 @@ impl Replica {
         };
         if !self.has_room_for(&from) {
             return heard;
+        }
+        if let (Word::Change(piece), true) = (&word, !was_in && self.list.has(&from)) {
+            self.tell_newcomers_of_absence(me, piece);
         }
 
         let (ours, list) = (self.list.digest(), &self.list);
@@ -260,6 +272,16 @@ impl Replica {
         vec![GroupChange::Added(me)]
     }
 
+    /// Whoever added them still listed us, and won't put that right if she has blocked us. The list keeps their cards.
+    fn tell_newcomers_of_absence(&mut self, me: ResidentKey, piece: &Piece) {
+        let entries = piece.entries.iter().filter(|it| is_in(it.turn) && it.key() != me).cloned().collect();
+        for change in self.list.join(Piece { title: None, entries }) {
+            if let GroupChange::Added(key) = change {
+                self.owe_news([key]);
+            }
+        }
+    }
+
     /// They may have left on the word of someone whose word we don't take.
     fn probe_subjects(&mut self, [me, from]: [ResidentKey; 2], piece: &Piece) {
         let peer = self.peers.entry(from).or_default();
@@ -318,6 +340,26 @@ impl Replica {
         self.peers.entry(to).or_default().last = Some(id);
     }
 
+    /// False unless this saves sending someone the list.
+    pub fn note_delivery(&mut self, id: MessageId) -> bool {
+        self.peers.values_mut().any(|peer| peer.last == Some(id) && peer.list_due.take().is_some())
+    }
+
+    /// IP reaches the homes for which `is_reached` holds. False if that changes nothing.
+    pub fn note_fast_path(&mut self, now: Instant, is_reached: impl Fn(NodeId) -> bool) -> bool {
+        let (soon, mut has_changed) = (Some(now + PATIENCE_OVER_IP), false);
+        for (key, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.list_due > soon) {
+            if self.list.entries.get(key).is_some_and(|entry| is_reached(entry.member.card.home)) {
+                (peer.list_due, has_changed) = (soon, true);
+            }
+        }
+        has_changed
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.peers.values().filter_map(|peer| peer.list_due).chain(self.due).min()
+    }
+
     pub fn latest_words(&self) -> impl Iterator<Item = MessageId> {
         self.peers.values().filter_map(|peer| peer.last)
     }
@@ -341,6 +383,12 @@ impl Replica {
     pub fn settle(&mut self, now: Instant, me: ResidentKey) -> Vec<(ResidentKey, Word)> {
         let (list, ours) = (&self.list, self.list.digest());
         let (mut words, mut asked) = (Vec::new(), BTreeSet::new());
+        let whole_list = |key| list.beyond(&Summary::default(), &[me, key]).into_iter().map(Word::Answer);
+        for (&key, peer) in &mut self.peers {
+            if peer.list_due.take_if(|due| *due <= now).is_some() && list.has(&me) && list.has(&key) {
+                words.extend(whole_list(key).map(|word| (key, word)));
+            }
+        }
         for (&key, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.owed != Owed::default()) {
             let are_members = list.has(&me) && list.has(&key);
             let pull = peer.owed.pull.filter(|&(theirs, _)| are_members && theirs != ours);
@@ -355,9 +403,7 @@ impl Replica {
             let has_ours = peer.told.is_some_and(|(told, _)| told == ours)
                 || are_members && !self.is_doubtful && peer.heard.is_some_and(|(_, theirs)| theirs == ours);
             let said = match pull {
-                _ if owed.list && are_members => {
-                    list.beyond(&Summary::default(), &[me, key]).into_iter().map(Word::Answer).collect()
-                }
+                _ if owed.list && are_members => whole_list(key).collect(),
                 Some((_, is_reply)) => {
                     vec![Word::Pull {
                         summary: list.summary(),
@@ -374,6 +420,9 @@ impl Replica {
                 None => vec![Word::Probe],
             };
             peer.told = Some((ours, now));
+            if said == [Word::Probe] {
+                peer.list_due.get_or_insert(now + PATIENCE);
+            }
             words.extend(said.into_iter().map(|word| (key, word)));
         }
         self.due = None;
