@@ -107,6 +107,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [late-seeds](late-seeds.md): What made the slowest fault seeds take a day
 - [fault-simulator](fault-simulator.md): Random disasters, and what they found
 - [real-storm](real-storm.md): Stories in which nodes die, people move and phones are off, and where each figure stands
+- [storm-bounds](storm-bounds.md): What bounds each of those stories that misses its target
 - [checker](checker.md): How we know that the checker is strict enough
 - [outside-check](outside-check.md): The check of the promises from outside
 - [separate-machines](separate-machines.md): Real power losses and partitions

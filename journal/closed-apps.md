@@ -41,7 +41,7 @@ The aim was 1.2 times the control's air. It went from 1.78 to 1.52 with 1,000 re
 | Control | 1,424 | 1,369 | 753 | 0 | 6 | 93 | 1,506 |
 | `pockets` | 1,883 | 1,558 | 1,225 | 276 | 159 | 178 | 2,427 |
 
-Repair is 6% of the difference. News doubles as the control ends after 6 hours, and the story after 12. By reading, most of the rest is travel: one look in twenty is in the next district. That costs notes, and mail that would have gone by Wi-Fi follows the phone there by radio, and often back.
+Repair is 6% of the difference. News doubles as the control ends after 6 hours, and the story after 12. By reading, most of the rest is travel: one look in twenty is in the next district. That costs notes, and mail that would have gone by Wi-Fi follows the phone there by radio, and often back. [A whole run](storm-bounds.md#pockets) later showed that receipts cost more.
 A keeper could hold texts until a visit has lasted. But she would then not see them at that look, and an evacuee would wait half an hour more, so that was not built.
 
 Closed phones do look like restores, but those handshakes go mostly by IP. Making a phone at home as patient as a visitor cut them from 758 to 102 kB, and the air by only 1.5%. It would delay a script's recovery from a restore by hours, so it was left out.

@@ -20,6 +20,8 @@ In `nights` most stranded texts were on radio relays, which have no mirror. Earl
 
 ## What bounds the misses
 
+[storm-bounds](storm-bounds.md) has later traces of these.
+
 **`real-storm`.** On seed 7001, two of the four districts have no gateway at all for three hours. The story still sends their people to those gateways, and the judge counts the wait from then. Three quarters of the 6,496 texts over 5,000 s were written there, and nearly all were shown in the two hours after dawn.
 On other seeds the bound is a phone's next look, which comes up to an hour after one that a text has just missed.
 

@@ -69,6 +69,21 @@ After the two fixes, 100,000 further seeds gave one more that was never accepted
 
 The open ones fail at 221bba6 too. A higher threshold would only move the first kind, since an origin must keep its own copy of what it accepts. The cure would be to leave that copy with the app when the store is full.
 
+## A link that is open for 15 seconds
+
+Seed 99001985 settles after 30 hours, and loses nothing. Its region's halves are joined only by a satellite link of 9,600 bit/s, with a delay of 300 ms, which is open for 15 s in each 900. That is at most 18 kB a call each way.
+
+| in 117 calls | one way | the other |
+| --- | --- | --- |
+| All bundles, kB | 711 | 691 |
+| Of that, repairs | 101 | 125 |
+| For each call, kB | 6.1 | 5.9 |
+
+No message is shown in a call's first 4 s, which go to the dial and the handshake. By reading, the window of two pieces then stalls, as each answer waits behind the other direction's pieces.
+Two files of 124 kB in all also crossed to their recipient's home and back. At least one had been delivered by a shortcut, and no release follows a copy in transit.
+
+A fifth more in each call would bring it within the day. A window of three pieces on such links is the first thing to try. The trial stays open.
+
 ## The cost of a seed
 
 A quarter of the seeds played the whole day, nearly all of it heartbeats, and took nine tenths of the time. The profile of such a day is flat.

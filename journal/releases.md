@@ -38,7 +38,7 @@
 | A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
 | Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
 
-`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs and `pockets`. Texts on `shore` have no figure, and nor have `calls`, `front` and `storm-long` at 5,000 nodes.
+`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. Texts on `shore` have no figure, and nor have `calls`, `front` and `storm-long` at 5,000 nodes.
 
 The register of who is safe, the post office, staged upgrades, planning for dark days and a deputy's key were not built. No part of them is in the release.
 
@@ -57,7 +57,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99001463 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). A full gateway refused her requests for the list until her app gave up |
 | 101000338 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). An invitation came again after all the others had been put back to before the group |
 | 99001680 | A gap stayed pending after its expiry | [Fixed](bugs/gap_pending_behind_undated_text.md). A sender whose clock was in doubt gave no date, so nothing told of a blackout |
-| 99001985 | All settled only after 30 hours | Not traced |
+| 99001985 | All settled only after 30 hours | Only late, and open. [Its one link is full](late-seeds.md#a-link-that-is-open-for-15-seconds), and carries a third of its rate |
 | 101000941, from a later run | A text was reported expired within its lifetime | Fixed: [its device's and its gateway's clocks went back together](clocks-only-label.md#two-clocks-that-go-back-together) |
 
 ### Upgrades
