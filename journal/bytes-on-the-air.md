@@ -40,6 +40,33 @@ The table keeps nothing from one batch to the next, so no loss or restart can pu
 A tester, which was a model, [ruled against](checks/apps-second.md) the clear slot and the shorter name. The first gave away a sender's clock error, and the second could lose a text in a large region.
 Only the range code stays. By the table above, a bundle then takes about 65.2 B, and the storm's figures above are for all three changes.
 
+## Every byte against 0.4.0
+
+These are sealed bytes beyond the packed words, by radio, worked out from the two formats. In each cell 0.4.0 comes first. The app has been restarted at least once, as any real one has, and this is its first message to that contact since.
+
+| | header, or key and return address | tag | branch, or mark and name | date | in all | in an app's first run |
+| --- | --- | --- | --- | --- | --- | --- |
+| An emergency to a contact | 1, 1 | 16, 16 | 5, 5 | 3, 4 | **25, 26** | 20, 23 |
+| One to a stranger | 36, 36 | 16, 16 | 3, 5 | 3, 4 | **58, 61** | 55, 58 |
+| A text to a contact | 1, 1 | 16, 16 | 5, 5 | 1, 2 | **23, 24** | 18, 21 |
+| One to a stranger | 68, 68 | 16, 16 | 5, 5 | 1, 2 | **90, 91** | 85, 88 |
+| A later text, after a receipt | 1, 1 | 16, 16 | 5, 2 | 1, 2 | **23, 21** | 18, 21 |
+| A further text in a train | 1, 1 | | 3, 0 | | **4, 1** | 1, 1 |
+| A receipt | 1, 1 | 16, 16 | | | **17, 17** | 17, 17 |
+
+A start's first text takes 2 more while the radios are idle, and any first message 2 more if the one before has no receipt.
+
+**So most of the growth that the stories show is in the lab.** Its apps were in their first run under 0.4.0, and are restarted once since 74ce1fb3. A story's emergency therefore grew by 6 bytes, of which the radio's table won back 1.5. A real resident's grew by 1, or by 3 to a stranger.
+
+A tag is 128 bits, a mark and name are 37 random ones, and a second within 7.4 years takes 28. That is 24.1 of an emergency's 26 bytes, and the handle and number take about half of another. So packing can win only one byte, and the rest costs something:
+
+| option, none of them built | would save | cost |
+| --- | --- | --- |
+| Pack an emergency's header, stamp and date by the bit | 1 B | None, but a second form of each |
+| The name of a start that begins with an emergency is its second, under a keyed mask | 3 B | If two copies of an app write the same words in the same second by their clocks, one time in 32,768 they are one message |
+| No round in an emergency's date | 1 B | One that has lain for 11 days on a dark node looks new |
+| An alias key that is drawn afresh, and gives the stamp | 5 B to a stranger | The reader could no longer find the alias from its sender's card |
+
 ## Built and not kept
 
 **An alias for an ordinary first contact** ([patch](../experiments/envelope/aliased-texts.patch)) saved 2.2% of the texts' bytes, and sends 86 B later for each 30 that it saves. The same run was no faster: a median of 935 s, a p90 of 1,467 and a p99 that its 2,000 s did not reach. The stranger also stays nameless until the receipts drain.
