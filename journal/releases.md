@@ -56,6 +56,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99002783, 99002077, 99003084 and 99100106 | Order | Fixed: [the hidden gap of replaced check-ins hid a fork](bugs/replaced_check_ins_hide_fork.md) |
 | 99001463 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). A full gateway refused her requests for the list until her app gave up |
 | 101000338 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). An invitation came again after all the others had been put back to before the group |
+| 102101145, from a later run | A group changed in a way that nobody had asked | Fixed: [a part of a list was taken for the whole](bugs/late_answer_rejoins_group.md) |
 | 47000080, 101100485 and 101100627, with borders | A receipt or a message never arrived | [Fixed](bugs/county_gone_with_no_refuge.md). What was left of a county had no keeper |
 | 101100551, with borders | Receipts waited for over a day | [Fixed](bugs/rolls_spend_a_neighbours_duty.md). A shelter's rolls spent a neighbour's duty |
 | 99001680 | A gap stayed pending after its expiry | [Fixed](bugs/gap_pending_behind_undated_text.md). A sender whose clock was in doubt gave no date, so nothing told of a blackout |

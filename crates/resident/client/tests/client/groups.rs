@@ -559,3 +559,33 @@ fn known_issue_lists_agree_during_a_block_with_no_further_post() {
         assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");
     }
 }
+
+#[test]
+fn a_late_answer_brings_nobody_who_has_left_back_into_a_part_of_the_group() -> Result<(), Error> {
+    for words_before_leaving in 0..6 {
+        let mut world = World::with_group(4, 4);
+        world.edit(A, &[], &[B, C])?;
+        world.edit(A, &[B, C], &[])?;
+        let lost = world.card(C).mailbox();
+        world.air.retain(|parcel| parcel.envelope.to != lost);
+        world.flush();
+        world.post(B, "hello")?;
+        let mut words = 0;
+        for _ in 0..20 {
+            for parcel in world.take_air() {
+                let who = world.recipient(&parcel);
+                if who == C && parcel.is_message() {
+                    if words == words_before_leaving {
+                        world.edit(C, &[], &[C])?;
+                    }
+                    words += 1;
+                }
+                world.hand(who, &parcel);
+                let seen = world.family(C).map(|group| (group.name, group.members.len()));
+                assert!(seen.as_ref().is_none_or(|it| *it == ("Family".into(), 4)), "{seen:?}");
+            }
+            world.wait(secs(10));
+        }
+    }
+    Ok(())
+}

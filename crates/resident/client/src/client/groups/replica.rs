@@ -242,9 +242,10 @@ impl Replica {
     /// Only a member's word changes the list.
     fn take(&mut self, word: &Word, [me, from]: [ResidentKey; 2]) -> Vec<GroupChange> {
         let mut piece = match *word {
-            Word::Change(ref piece) | Word::Invitation { ref piece, .. } | Word::Answer(ref piece) => {
-                piece.clone()
-            }
+            Word::Change(ref piece)
+            | Word::Invitation { ref piece, .. }
+            | Word::Answer(ref piece)
+            | Word::List(ref piece) => piece.clone(),
             Word::Unlisted(turn) if !is_in(turn) => self.list.turning(&me, turn),
             Word::Absent(turn) if !is_in(turn) => self.list.turning(&from, turn),
             _ => return Vec::new(),
@@ -256,7 +257,7 @@ impl Replica {
 
     /// A list that brings us in takes the place of our own, which may have changes that nobody took.
     fn take_invitation(&mut self, word: &Word, [me, from]: [ResidentKey; 2]) -> Vec<GroupChange> {
-        let (Word::Invitation { piece, .. } | Word::Answer(piece)) = word else { return Vec::new() };
+        let (Word::Invitation { piece, .. } | Word::List(piece)) = word else { return Vec::new() };
         let mut list = List::default();
         list.join(piece.clone());
         let is_later = !self.list.has(&me) && list.turn_of(&me) > self.list.turn_of(&me);
@@ -383,7 +384,7 @@ impl Replica {
     pub fn settle(&mut self, now: Instant, me: ResidentKey) -> Vec<(ResidentKey, Word)> {
         let (list, ours) = (&self.list, self.list.digest());
         let (mut words, mut asked) = (Vec::new(), BTreeSet::new());
-        let whole_list = |key| list.beyond(&Summary::default(), &[me, key]).into_iter().map(Word::Answer);
+        let whole_list = |key| list.beyond(&Summary::default(), &[me, key]).into_iter().map(Word::List);
         for (&key, peer) in &mut self.peers {
             if peer.list_due.take_if(|due| *due <= now).is_some() && list.has(&me) && list.has(&key) {
                 words.extend(whole_list(key).map(|word| (key, word)));

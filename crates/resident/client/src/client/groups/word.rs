@@ -21,19 +21,14 @@ pub enum Word {
     /// I have done this, and am telling every member.
     Change(Piece),
     /// I have added you, and this is the list. If the group is new, every member gets the same one.
-    Invitation {
-        piece: Piece,
-        is_new: bool,
-    },
+    Invitation { piece: Piece, is_new: bool },
     /// Ask me, if your list is another.
     Probe,
     /// My list is from a backup, so probe me.
     Query,
     /// Send me what this lacks. Unless it is a reply to your own, ask me in turn for what you lack.
-    Pull {
-        summary: Summary,
-        is_reply: bool,
-    },
+    Pull { summary: Summary, is_reply: bool },
+    /// What your summary lacked. It is only a part, and so brings nobody in who has left since.
     Answer(Piece),
     /// You are not on my list, which has this turn for you.
     Unlisted(u64),
@@ -41,6 +36,8 @@ pub enum Word {
     Absent(u64),
     /// A probe, from someone whom a member doesn't list. That may hold for you too, so probe everyone.
     Warning,
+    /// You are on my list and may not know it, so this is all of it.
+    List(Piece),
 }
 
 impl Word {
@@ -60,7 +57,10 @@ impl Said {
 
     pub fn piece_mut(&mut self) -> Option<&mut Piece> {
         match &mut self.word {
-            Word::Change(piece) | Word::Invitation { piece, .. } | Word::Answer(piece) => Some(piece),
+            Word::Change(piece)
+            | Word::Invitation { piece, .. }
+            | Word::Answer(piece)
+            | Word::List(piece) => Some(piece),
             _ => None,
         }
     }
