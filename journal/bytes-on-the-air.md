@@ -47,7 +47,7 @@ These are sealed bytes beyond the packed words, by radio, worked out from the tw
 | | header, or key and return address | tag | branch, or mark and name | date | in all | in an app's first run |
 | --- | --- | --- | --- | --- | --- | --- |
 | An emergency to a contact | 1, 1 | 16, 16 | 5, 5 | 3, 4 | **25, 26** | 20, 23 |
-| One to a stranger | 36, 36 | 16, 16 | 3, 5 | 3, 4 | **58, 61** | 55, 58 |
+| One to a stranger | 40, 36 | 16, 16 | 3, 5 | 3, 4 | **62, 61** | 55, 58 |
 | A text to a contact | 1, 1 | 16, 16 | 5, 5 | 1, 2 | **23, 24** | 18, 21 |
 | One to a stranger | 68, 68 | 16, 16 | 5, 5 | 1, 2 | **90, 91** | 85, 88 |
 | A later text, after a receipt | 1, 1 | 16, 16 | 5, 2 | 1, 2 | **23, 21** | 18, 21 |
@@ -56,7 +56,7 @@ These are sealed bytes beyond the packed words, by radio, worked out from the tw
 
 A start's first text takes 2 more while the radios are idle, and any first message 2 more if the one before has no receipt.
 
-**So most of the growth that the stories show is in the lab.** Its apps were in their first run under 0.4.0, and are restarted once since 74ce1fb3. A story's emergency therefore grew by 6 bytes, of which the radio's table won back 1.5. A real resident's grew by 1, or by 3 to a stranger.
+**So most of the growth that the stories show is in the lab.** Its apps were in their first run under 0.4.0, and are restarted once since 74ce1fb3. A story's emergency therefore grew by 6 bytes, of which the radio's table won back 1.5. A real resident's grew by 1 to a contact, and shrank by 1 to a stranger.
 
 A tag is 128 bits, a mark and name are 37 random ones, and a second within 7.4 years takes 28. That is 24.1 of an emergency's 26 bytes, and the handle and number take about half of another. So packing can win only one byte, and the rest costs something:
 
