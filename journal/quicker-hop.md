@@ -8,7 +8,7 @@ All runs are simulated on `sx1262` and `grid`. The stories are the reference one
 
 ## The cause
 
-A message's [name and date](../docs/internals/log.md) made each emergency 4 to 5 bytes longer. To time that alone, we offered one channel of 12 members 8,000 emergencies of 30 to 95 bytes, and a third as many receipts.
+A message's [name and date](../docs/internals/log.md) made each emergency of the stories 4 to 5 bytes longer, though [not a real app's](#like-for-like). To time that alone, we offered one channel of 12 members 8,000 emergencies of 30 to 95 bytes, and a third as many receipts.
 
 | mean and p99 of one hop in s, at so many emergencies a second | 0.6 | 1.2 | 1.9 |
 | --- | --- | --- | --- |
@@ -78,6 +78,23 @@ A hub granted each replay a long turn, which silenced hidden members for over tw
 
 A shelter warned each keeper no faster than its modem earned the duty, and 250 homes took minutes. Duty is counted by the hour, so warnings now leave four times as fast.
 With 2,000 arrivals in 150 s, that took the later emergencies' p99 from 190 s to 4.3, on seed 501. A warning now also names only two people, which was not measured by itself. With both, the fresh seed 7401 gave 3.7 s, and 3.9 at worst.
+
+## Like for like
+
+The runs above compare unlike things. In 0.4.0 an app added 5 to 7 bytes to an emergency once it had been restarted, and its simulator never restarted one. Today's restarts them all. [The bytes](bytes-on-the-air.md#every-byte-against-040) of a real app have hardly changed.
+
+So we played 0.4.0 again, with a `restart_app` for every resident at second 0. Each story was written by 0.4.0 for the fresh seeds 9301 to 9306, and played once by each build with `--modem sx1262`.
+They keep all emergencies, and 1%, 3% and 3% of the other messages, and end at 200, 1,500 and 1,850 s. We count the emergencies after the cut that took over 0.1 s in all three runs, but for the pests' and the last 30 seconds'. Waits are capped at 30 s.
+
+| mean and p99 in s, of all six seeds | emergencies | 0.4.0, first run | 0.4.0, restarted | 41d5d0da, restarted |
+| --- | --- | --- | --- | --- |
+| `storm` | 4,223 | 0.93, 3.3 | 0.99, 3.3 | 0.99, 3.4 |
+| `pests` | 1,672 | 1.19, 4.5 | 1.33, 4.8 | 1.22, 5.1 |
+| `hotline` | 19,521 | 1.75, 4.8 | 1.93, 5.6 | 1.94, 5.9 |
+| The worst seed's p99 in each | | 4.9, 6.0, 5.5 | 3.5, 8.1, 6.5 | 3.8, 5.7, 6.9 |
+
+**The restart explains the whole loss in the means.** The p99 of `hotline` is still 5% longer, and was longer in four seeds and equal in two. In the other two stories the seeds go both ways.
+We therefore left the envelope as it is. The one byte that packing could win is worth 1 to 2% of a hop by the first table, and every other byte holds up a promise.
 
 ## What is left
 
