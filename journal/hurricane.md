@@ -46,6 +46,19 @@ These are single runs, and the thinned ones keep a twentieth of the texts and ha
 
 **News misses its 2%.** The share is its part of all bytes, times the mean channel's busy time, over the whole run. It counts loads, health and manifests as well as faults, and the summary doesn't tell them apart. Distant fiber alone may take 0.5%, and loads 1.5%.
 
+### `calls` and `front` at 5,000 nodes
+
+These are single runs of 41d5d0da with seed 9301, on six threads of a busy machine. Both keep every call and emergency but only a twentieth of the texts, and thinning made `storm` look a sixth to a quarter better than it is.
+
+| story | figure | p99, s | target | CPU, s | GiB |
+| --- | --- | --- | --- | --- | --- |
+| `calls` with satellites, to its end | Until a desk shows a call of the burst | 4.7 | 4 | 2,447 | 6.9 |
+| | Until the caller knows | 96 | 45 | | |
+| `front`, to second 1,500 of 43,200 | Later emergencies | 7.2 | 8 | 1,827 | 5.6 |
+
+In `calls` every promise held, and every saved message was shown. Its emergency texts took 5.7 s and their receipts 135 s, so calls are no slower than the lanes that they travel in: the tail of a busy channel bounds the first, and the wait of urgent receipts behind the burst's emergencies probably bounds the second.
+`front` broke no promise by the time that it was stopped. `storm-long` was not played, as its texts can't be thinned and the machine had no room for the whole.
+
 ## A radio node's memory
 
 This is an idle node with a plan of 5,000, four seconds after its start.
@@ -60,12 +73,14 @@ The plan was in memory three times. Sharing the daemon's copy saved 2.8 MB, and 
 The kernel maps a program in runs of 64 kB, and a node's code lies all over ours, so the file's pages alone are over the target of 16 MiB.
 The last row is 17.4 MB in all, and 12.4 with 1,000 nodes. It was a trial, and no such program is shipped.
 
+Through the whole storm on real processes, the median radio node peaked at 28.5 MB and the largest at 32.9. In three that we looked at, 8.6 to 11 MB were the node's own, and 20 MB were pages of files.
+
 ## Health
 
 Each linked node flooded a report every minute, so a link's share grew with the region. A report that is no news now goes once in as many minutes as there are thousands of nodes.
 We ruled out keeping only the nearest thousand reports, as a watch at one gateway would lose the rest. Every gateway therefore still holds a report of each node.
 
-With one node overdue, the watch asked every gateway for all reports every 10 s. By count, that is about 200 MB at this size. It now asks only those that its source doesn't hear by link. It has not been timed at 5,000 nodes.
+With one node overdue, the watch asked every gateway for all reports every 10 s. By count, that is about 200 MB at this size. It now asks only those that its source doesn't hear by link. On 5,001 real nodes at second 620 of the storm, `harbor watch --once` at a gateway took 0.07, 0.11 and 0.10 s. The lab's plan has no addresses, so it asked no other gateway. It had yet to hear of 3,520 nodes, as a radio node makes no report while mail waits.
 
 ## The tools
 
@@ -123,7 +138,7 @@ Two earlier tries never reached time zero, as the same 317 apps did not attach. 
 | The largest node | 182 MB |
 
 The nodes' machines were too small for the burst, with loads of 50 to 90. But they were half idle at the end, with the fiber back for almost ten minutes, so that doesn't explain the backlog.
-The simulator had only 140,000 unshown by second 396, without satellites. With satellites it had 0.6% unshown by second 646, so it does not reproduce this. The cause was not traced, and the run's record was not kept.
+The simulator had only 140,000 unshown by second 396, without satellites. With satellites it had 0.6% unshown by second 646, so it does not reproduce this. The run's record was not kept.
 
 ### The question for a second run
 

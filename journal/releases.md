@@ -27,18 +27,19 @@
 | The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
 | [5,000 nodes](hurricane.md): emergencies' p99 | 11.3, thinned | 18, and 13 thinned | 9 | Missed by twice |
 | The same with satellites | 5.7 | 5.1 | 4 | Missed by 28% |
-| `calls` with satellites: shown, and the caller knows. One seed at only 1,000 nodes, to second 900 | 5.1, 134 at 5,000 | 6.8, about 245 | 4, 45 | Missed, and not traced. The name in every call may add to it |
+| `calls` with satellites: shown, and the caller knows. One seed at 5,000 nodes, thinned | 5.1, 134 | 4.7, 96. Whole at 1,000 nodes to second 900: 6.8, about 245 | 4, 45 | Missed |
+| `front` there: later emergencies' p99, thinned, to second 1,500 | | 7.2 | 8 | Holds only thinned |
 | News, as a share of a channel | About 10% | 2.1 to 4.5% | 2% | Missed |
 | A radio node's memory there | 30 MB | 27 MB | 16 MiB | Missed by 60% |
 | Simulating that storm's first 400 s | About an hour | About 10 minutes | 6 minutes | Missed by 70% |
 | `harbor design` at 5,000 nodes | | Unfinished after 50 minutes | It works | Missed |
-| `storm` on 5,000 real processes | | 15% unshown at second 907 | Every promise, to its end | Missed, and not traced |
+| [`storm` on 5,000 real processes](slow-machines.md) | | Every promise held, with 0.5% unshown at the end | Every promise, to its end | Holds, in one run |
 | Three counties keep every promise | | They do | | Holds |
 | Twelve counties' emergencies, against one region's | | 1.57 | 1.25 | Missed by 26% |
 | A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
 | Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
 
-`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. Texts on `shore` have no figure, and nor have `calls`, `front` and `storm-long` at 5,000 nodes.
+`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. Texts on `shore` have no figure, and nor has `storm-long` at 5,000 nodes.
 
 The register of who is safe, the post office, staged upgrades, planning for dark days and a deputy's key were not built. No part of them is in the release.
 

@@ -42,3 +42,28 @@ Our wrong guesses were the apps' threads, the emulator's links, and a machine th
 ### The question for a third run
 
 One machine can starve 500 nodes: held to one busy core from the fiber's return, the old build lost its links and showed 199 messages in 90 s. But a comparison on two cores each told nothing, as other work then starved the apps as well, and searches there are a tenth the size. Does the whole region now drain on the machines on which it collapsed? Only the same layout can say.
+
+## The third run
+
+It had both changes, the same story, seed and power losses, and fresh machines of the same sizes. It too was played to its end, and every promise held.
+
+| | before | with both changes |
+| --- | --- | --- |
+| Saved and unshown at second 900 | 498,460 | 14,906 |
+| Shown by about second 400, millions | 2.36 | 2.88 |
+| Contacts lost after second 300 | About 39,000 | 29 |
+| Bundles that came back unanswered | 54 million | 41,000 |
+| Bundles that wait at about second 860 | 11.1 million | 83,000 |
+| The burst's emergencies across the radios, p50 and p99, s, with the outages | 8.2, 201 | 6.5, 137 |
+| Until a message of the burst is saved, p99, s | 38 | 55 |
+| The largest node, MB | 116 | 61 |
+
+Each column is one run, and they are not a clean pair. The second set of machines lost at most 6% of their time to their hosts, though their loads again reached 124. Its build also had an hour of other commits. The two changes were not measured apart, and we did not trace why saving got slower.
+`a_machine_that_falls_behind_keeps_its_link` shows the grace alone, and fails without it. The longer batch has no test.
+
+## What is left
+
+Every one of the 14,906 was from or for a radio node, and such mail was still being shown at 250 a second. The simulator has 143 left at that time. Here the machines were full until the fiber's backlog had gone, and the air carried half as much from second 400 to 500 as from 600 to 700.
+So these waits are those of machines that are too small, with no real-time priority. They are no figure for a deployment.
+
+Links that really flap under a large backlog still multiply it, as nothing bounds the copies that their ends make. And nodes still took in 2.9 million duplicates in this run. Origins that sent again what was only queued are the likely source.
