@@ -112,6 +112,25 @@ That design was all Wi-Fi, so it had no mail to play by radio, and is the easy c
 
 Eight fault seeds took 17.6 CPU-s, against 35.3 in an incremental build with no link-time optimisation, which was a few commits older. In that build's profiles no function had over 1.3% of the trials, or 2.6% of `european`'s plan.
 
+### Two steps made cheaper
+
+On the invented county `n5000`, in `us915` with a range of 12 km, `harbor design` took 70 s to make up its residents and 72 s to lay out its designs, on a busy machine. We stopped it after 282 s, at the start of its first two trials.
+Half of a sample then went to choosing the pairs of modems that join a channel's islands, which weighed each pair against every other on the channel. A real node does the same at each start. It now looks only within earshot.
+The search for neighbouring towns now tries the nearest third towns first.
+
+We compiled the old and the new functions into one small program. Their results were identical on 42 random maps, and for the pairs on two drafts as well. These are single timings, in seconds of CPU.
+
+| | before | after |
+| --- | --- | --- |
+| The pairs, on random meshes of 984, 2,400 and 4,800 modems | 0.10, 0.54, 3.3 | 0.02, 0.10, 0.29 |
+| The same on a channel of that county's draft, with 2,576 | 27 | 4.1 |
+| The neighbours of 4,800 places | 5.3 | 2.5 |
+
+That does not make the command usable at this size, and it was not timed again as a whole. Its trials bound it. Each plays every node and makes every resident's app on one thread, and the chosen design gets a whole storm of hours, where 15 minutes of such a region take 12,000 s of CPU.
+To finish, it would have to play only some districts, and not play a hopeless draft at all. Neither is built. Its layout also still weighs every pair of sites.
+
+On `european` it took 288 s of CPU, and no function had over 3.3% of that. The mirror's two `drive` functions had 5% between them. So only fewer storms would bring back the time of 0.4.0, and the verdict would then rest more on chance.
+
 ## On real processes
 
 ### The question for several machines

@@ -44,9 +44,8 @@ pub(crate) fn choose(plan: &Plan, spec: &Segment) -> (BTreeSet<Pair>, Vec<Vec<f3
         for a in heard(relay).filter(|&a| is_gateway(a)) {
             for b in heard(relay).filter(|&b| is_gateway(b) && island(a) < island(b)) {
                 let ends = (island(a), island(b));
-                let has_third =
-                    direct.iter().any(|&(from, third)| from == ends.0 && direct.contains(&(third, ends.1)));
-                if !direct.contains(&ends) && !has_third {
+                let mut thirds = direct.range((ends.0, IslandId(0))..).take_while(|it| it.0 == ends.0);
+                if !direct.contains(&ends) && !thirds.any(|&(_, third)| direct.contains(&(third, ends.1))) {
                     ways.entry(ends).or_default().push(vec![(a, relay), (relay, b)]);
                 }
             }
@@ -56,33 +55,52 @@ pub(crate) fn choose(plan: &Plan, spec: &Segment) -> (BTreeSet<Pair>, Vec<Vec<f3
     let clash = |(a, b): Pair, (c, d): Pair| {
         CLASHES[[(a, c), (a, d), (b, c), (b, d)].into_iter().filter(|&(x, y)| hears(x, y)).count()]
     };
+    // Only an exchange with an end in earshot can clash. Each is counted once and in order, so that sums round alike.
+    let near = |way: &[Pair], places_by_member: &[Vec<usize>]| {
+        let earshot = ends(way).flat_map(|end| heard(end).chain([end]));
+        let mut places = Vec::from_iter(earshot.flat_map(|it| &places_by_member[usize::from(it)]).copied());
+        places.sort_unstable();
+        places.dedup();
+        places
+    };
     let ways: Vec<_> = ways.into_values().collect();
+    let mut ways_at = vec![Vec::new(); hearers.len()];
     let mut chosen: Vec<&[Pair]> = vec![&[]; ways.len()];
     for _ in 0..MOST_ROUNDS {
         let before = chosen.clone();
         for (place, choices) in ways.iter().enumerate() {
-            chosen[place] = &[];
+            ends(chosen[place]).for_each(|end| ways_at[usize::from(end)].retain(|&it| it != place));
             let cost = |way: &[Pair]| {
-                let taken = chosen.iter().copied().flatten();
-                taken.map(|&other| way.iter().map(|&pair| clash(pair, other)).sum::<f32>()).sum::<f32>()
+                let taken = near(way, &ways_at).into_iter().flat_map(|place| chosen[place]);
+                taken.fold(0f32, |sum, &other| sum + way.iter().map(|&pair| clash(pair, other)).sum::<f32>())
             };
             let costs = choices.iter().map(|way| (cost(way), way));
             chosen[place] = costs.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(&[], |(_, way)| way);
+            ends(chosen[place]).for_each(|end| ways_at[usize::from(end)].push(place));
         }
         if chosen == before {
             break;
         }
     }
     let chosen: BTreeSet<Pair> = chosen.into_iter().flatten().map(|&(a, b)| (a.min(b), a.max(b))).collect();
+    let (pairs, mut pairs_at) = (Vec::from_iter(chosen.iter().copied()), vec![Vec::new(); hearers.len()]);
+    for (place, &pair) in pairs.iter().enumerate() {
+        ends(&[pair]).for_each(|end| pairs_at[usize::from(end)].push(place));
+    }
     let crowd = |a: u16, b: u16| {
         let pair = (a.min(b), a.max(b));
         // Both ways of a pair cost the same, and a hash keeps two pairs from it.
         let tie = (u32::from(pair.0) * 7919 + u32::from(pair.1) * 104_729) % 97;
         let stray = if chosen.contains(&pair) { 0.0 } else { STRAY };
-        chosen.iter().map(|&other| clash(pair, other)).sum::<f32>() + stray + TIE * tie as f32 / 97.0
+        let clashes = near(&[pair], &pairs_at).into_iter().map(|place| clash(pair, pairs[place]));
+        clashes.sum::<f32>() + stray + TIE * tie as f32 / 97.0
     };
     let crowds = members().map(|a| heard(a).map(|b| crowd(a, b)).collect()).collect();
     (spanning(&chosen, island), crowds)
+}
+
+fn ends(way: &[Pair]) -> impl Iterator<Item = u16> {
+    way.iter().flat_map(|&(a, b)| [a, b])
 }
 
 /// Just enough of the pairs to join all the islands that they join, each by its shortest way to the most central.

@@ -44,12 +44,19 @@ pub fn km(a: [f64; 2], b: [f64; 2]) -> f64 {
 
 /// The pairs of places that no third lies between: the Gabriel graph.
 pub fn borders(places: &[[f64; 2]]) -> Vec<[usize; 2]> {
-    let is_border = |&[a, b]: &[usize; 2]| {
-        let middle = [0, 1].map(|axis| places[a][axis].midpoint(places[b][axis]));
-        let radius = km(places[a], middle);
-        !(0..places.len()).any(|third| third != a && third != b && km(places[third], middle) < radius)
-    };
-    (0..places.len()).flat_map(|a| (a + 1..places.len()).map(move |b| [a, b])).filter(is_border).collect()
+    let mut borders = Vec::new();
+    for a in 0..places.len() {
+        // One of the nearest few lies between it and almost any distant place.
+        let mut thirds = Vec::from_iter((0..places.len()).filter(|&third| third != a));
+        thirds.sort_by_cached_key(|&third| km(places[a], places[third]).to_bits());
+        let is_border = |&b: &usize| {
+            let middle = [0, 1].map(|axis| places[a][axis].midpoint(places[b][axis]));
+            let radius = km(places[a], middle);
+            !thirds.iter().any(|&third| third != b && km(places[third], middle) < radius)
+        };
+        borders.extend((a + 1..places.len()).filter(is_border).map(|b| [a, b]));
+    }
+    borders
 }
 
 /// For each node, its county. Each has a run of districts, which begin at their relays. The error is the most that there can be.
