@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [radio-link](radio-link.md): Batches on the radio link
 - [channel-access](channel-access.md): Who speaks next on a channel
 - [quicker-hop](quicker-hop.md): Why emergencies got slower, floods of junk, a dead hub, and a shelter that fills fast
+- [slowest-emergencies](slowest-emergencies.md): Where their time goes, and eleven changes that were not kept
 - [rounds](rounds.md): Taking turns where a hub hears every member
 - [beat](beat.md): Ending long turns together where no member hears all others
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other

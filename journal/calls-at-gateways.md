@@ -58,7 +58,7 @@ On 8601 the slowest answers are those of one desk during the burst, and were not
 The reference `hotline` lists no dispatcher, so its desk is an ordinary resident. On seeds 8601 to 8603 at b1447616 every emergency was shown, the slowest after 12 s, and the later ones' p99 was 6.2 to 6.8 s.
 But senders saw "delivered" after a median of 28 to 38 minutes, and up to two hours. By reading, a node's pool for urgent receipts gives 20 bytes a second, the hotline needs over 60, and the rest end up travelling as bulk.
 
-The pool is there because calls by IP can earn receipts by the thousand. Such floods are deferred at their origin, so an emergency that comes undeferred could pay its own bytes back into the pool. That was not built. It would add urgent receipts to a channel that is 70% full, so its cost to emergencies must be measured first.
+The pool is there because calls by IP can earn receipts by the thousand. Such floods are deferred at their origin, so an emergency that comes undeferred could pay its own bytes back into the pool. [That was tried later](slowest-emergencies.md#receipts-that-keep-up), and did little by itself, as the receipts also lack slots on a channel that is 70% full.
 
 ## Scarce radios
 

@@ -20,7 +20,7 @@
 | `real-storm`: texts, three seeds | 15,097 | 3,564, 4,015, 9,394 | 3,300 | The mean misses by 71% |
 | `lost-homes`: repair's share | 0.52 | 0.08 | 0.10 | Holds |
 | A town on one channel: emergencies' p50 and p99 | 334, 499 | 44, 102 | 30, 70 | Missed by 46% |
-| [`storm`, `hotline` and `pests`](quicker-hop.md): emergencies | | Slower by a seventh, a quarter and a half | No slower | **Worse than 0.4.0** |
+| [`storm`, `hotline` and `pests`](slowest-emergencies.md#receipts-that-keep-up): emergencies, with apps that have been restarted | | Means from 7% quicker to 5% slower | No slower | Holds in `storm` and in the burst of `hotline`. The p99 is 13 to 14% longer in `pests` and later in `hotline`, and 3 to 6% longer in all three on [six other seeds](quicker-hop.md#like-for-like) |
 | `storm-long`: texts' p50 | 1,192 | 1,024 | 750 | Missed by 37% |
 | Their p99 | 2,074 | 2,537 | 1,600 | Missed by 59%, and **worse than 0.4.0** |
 | First texts' p99 | 2,038 | 1,230 | 750 | Missed by 64% |
@@ -54,6 +54,7 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99001483 | No disk held a bundle as its custodian | Fixed. A mirror whose disk was full [erased a copy long after its ward had vouched for it](bugs/full_mirror_erases_last_copy.md) |
 | 99001952 | A resident never saw an alert | Fixed: [its issuer's slow clock was put right while it waited](bugs/corrected_alerter_unheard.md) |
 | 120000187 | A gap was marked missing within its lifetime | Fixed: [it took its expiry from a message of another life](bugs/reopened_gap_missing_at_once.md) |
+| 47100145 | A message that could have arrived was never shown | Fixed: [two lives of an app gave their ratchets one id](bugs/twin_ratchets_share_an_id.md) |
 | 99002783, 99002077, 99003084 and 99100106 | Order | Fixed: [the hidden gap of replaced check-ins hid a fork](bugs/replaced_check_ins_hide_fork.md) |
 | 99001463 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). A full gateway refused her requests for the list until her app gave up |
 | 101000338 | A group's lists differ | [Fixed](bugs/group_lists_apart.md). An invitation came again after all the others had been put back to before the group |
