@@ -80,14 +80,25 @@ The largest part is receipts and handshakes, which double. By reading, a phone t
 
 So no limit of the radios bounds this miss. The story also takes 28 minutes of one core, against an aim of ten, and its control takes 8.6. It has 356,000 attachments.
 
+## Shadows behind a gateway that has lost its mirror
+
+The plan alone used to decide which nodes have shadows behind them. Now a gateway has them too while none of its neighbours by link has a route. The figures above are from before this change.
+
+| | before | the hop before keeps shadows | apps' texts are shadows too (chosen) |
+| --- | --- | --- | --- |
+| `real-storm` 7203, texts of its first 7,000 s: reach, p99 | 12,394 | 6,147 | 5,965 |
+| Those over 7,000 s | 470 | 271 | 246 |
+| `nights` 801 without local mail: the burst's texts over 4,400 s | 3,321 | 3,391 | 3,519 |
+
+Each is one run, on a seed that we had traced, and no fresh seed was played. `real-storm` was read at about 25,000 s, and `nights` at about 5,400 s. So `nights` shows a cost of up to 6%, and says nothing of the texts that waited for dawn.
+
 ## Left to try
 
 None of these was built or measured.
 
 | change | for |
 | --- | --- |
-| Keep shadows behind a gateway whose neighbours by link are all dead. The plan alone decides that now | `real-storm`, `nights` |
-| A mirror passes a silent ward's copies to its own mirror at once | The same |
+| A mirror passes a silent ward's copies to its own mirror at once | `real-storm`, `nights` |
 | Under a backlog, a refresh of notes waits unless a node on its way has been down | `shelter` |
 | A resubmitted text gets a copy at each mirror, as a first copy does | The 13 of `storm-crashes` |
 | A node holds a closed app's receipt, and drops it when a later one covers it | `pockets` |
