@@ -13,6 +13,19 @@ pub struct Districts {
 
 impl Districts {
     pub fn of(region: &Region) -> Self {
+        Self::preferring(region, |_, _| true)
+    }
+
+    /// As routes need them: a node goes with a gateway on one of its own channels, though another may be nearer.
+    pub fn by_channel(region: &Region) -> Self {
+        let mut channels = vec![Vec::new(); region.nodes.len()];
+        for (place, channel) in region.channels.iter().enumerate() {
+            channel.members.iter().for_each(|node| channels[node.index()].push(place));
+        }
+        Self::preferring(region, |a, b| channels[a.index()].iter().any(|it| channels[b.index()].contains(it)))
+    }
+
+    fn preferring(region: &Region, suits: impl Fn(NodeId, NodeId) -> bool) -> Self {
         let plan = Plan::unkeyed(region.clone());
         let own = region.node_ids().filter(|&id| !region.is_guest(id));
         let gateways = Vec::from_iter(own.filter(|&id| region.node(id).kind == NodeKind::Gateway));
@@ -25,7 +38,8 @@ impl Districts {
         };
         gateways.iter().for_each(|&gateway| _ = number(gateway));
         let anchor = |id: NodeId| {
-            let rank = |&other: &NodeId| (other != id, region.distance_km(id, other).to_bits());
+            let rank =
+                |&other: &NodeId| (other != id, !suits(id, other), region.distance_km(id, other).to_bits());
             gateways.iter().copied().min_by_key(rank).unwrap_or(id)
         };
         let of = region.node_ids().map(anchor).map(number).collect();

@@ -33,6 +33,7 @@ pub enum Bond {
     Link,
     Radio,
     Window,
+    Satellite,
 }
 
 impl Sketch {
@@ -40,7 +41,7 @@ impl Sketch {
     const MOST_DISTRICTS: usize = 1 << u8::BITS;
 
     pub fn of(region: &Region) -> Self {
-        let districts = Districts::of(region);
+        let districts = Districts::by_channel(region);
         let merged = districts.names.len().div_ceil(Self::MOST_DISTRICTS);
         let district = |node| (districts.containing(node) / merged) as u8;
         let own = region.node_ids().filter(|&node| !region.is_guest(node));
@@ -64,6 +65,7 @@ impl Sketch {
             let by = match link.medium {
                 _ if link.window.is_some() => Bond::Window,
                 Medium::Fiber => Bond::Fiber,
+                Medium::Satellite => Bond::Satellite,
                 _ => Bond::Link,
             };
             tie(link.a, link.b, by);

@@ -224,8 +224,13 @@ impl Graph {
     fn find_funnels(&mut self) {
         let links =
             self.plan.region.links.iter().filter(|it| it.medium == Medium::Satellite && it.window.is_none());
-        let islands =
-            BTreeSet::from_iter(links.flat_map(|it| [it.a, it.b]).map(|end| self.plan.island_of(end)));
+        let gates = self.chart.iter().flat_map(|chart| {
+            chart.gates.iter().filter(|gate| !gate.is_outlying && chart.is_funnel(gate.district))
+        });
+        let guests = gates.flat_map(|gate| gate.guests.iter().copied());
+        let islands = BTreeSet::from_iter(
+            links.flat_map(|it| [it.a, it.b]).chain(guests).map(|end| self.plan.island_of(end)),
+        );
         for layout in &mut self.segments {
             layout.is_funnel =
                 layout.spec.members.iter().any(|&it| islands.contains(&self.plan.island_of(it)));

@@ -22,6 +22,8 @@ const URGENT_PARTS: u32 = 4;
 const OVERHEAD_BYTES: u32 = 8;
 /// A clock may be this far ahead before anything is deferred.
 const BURST: Duration = Duration::from_secs(240);
+/// A deferred emergency gives way on the air, and a storm's honest ones come in a few minutes.
+const URGENT_BURST: Duration = Duration::from_secs(1800);
 /// And this far, for each of those links, before urgent mail is demoted, and before texts travel as bulk.
 const MOST_URGENT_LEAD: Duration = Duration::from_secs(3600);
 const MOST_TEXT_LEAD: Duration = Duration::from_secs(12 * 3600);
@@ -71,8 +73,9 @@ impl Shares {
             bundle.route.standing = Standing::Excess;
         }
         let lead = lead(bundle.lane());
+        let burst = if bundle.lane().is_urgent() { URGENT_BURST } else { BURST };
         if let Some(wait) =
-            lead.checked_sub(BURST).filter(|&it| bundle.age + it > bundle.route.deferral.duration())
+            lead.checked_sub(burst).filter(|&it| bundle.age + it > bundle.route.deferral.duration())
         {
             bundle.route.deferral = Deferral::at_least(bundle.age + wait);
         }

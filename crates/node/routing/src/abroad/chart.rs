@@ -9,6 +9,8 @@ use harbor_region::{Bond, CountyCode, NodeId, NodeKind, Plan, Sketch};
 
 /// Distances are in these parts of a hop by radio.
 pub const RADIO_HOP: u32 = 256;
+/// What a hop costs more on a channel with a satellite terminal, as in the search at home.
+const FUNNEL: u32 = RADIO_HOP * 7 / 10;
 /// Fiber that is probably cut, which is tried when nothing else is left.
 const CUT_FIBER: u32 = 256 * RADIO_HOP;
 /// For each step inside a target's county once that has proved to be in pieces, so that mail enters it close by.
@@ -19,6 +21,14 @@ pub const NO_WAY: u32 = u32::MAX;
 
 /// A district's place in the chart.
 pub type District = usize;
+
+/// How far a district is. Mail that comes by air needs a hop more to take a link, and mail that comes by link to leave by air.
+#[derive(Clone, Copy)]
+pub struct Distance {
+    pub from_gateways: u32,
+    /// From any other node on their channel.
+    pub from_outlying: u32,
+}
 
 pub struct Chart {
     pub code: CountyCode,
@@ -103,36 +113,70 @@ impl Chart {
     }
 
     /// From each district to this one, for a bundle with such a trail.
-    pub fn distances(&self, target: District, trail: Trail) -> Vec<u32> {
-        let (mut distances, mut open) =
-            (vec![NO_WAY; self.ties.len()], BinaryHeap::from([Reverse((0, target))]));
+    pub fn distances(&self, target: District, trail: Trail) -> Vec<Distance> {
+        let mut distances = vec![Distance { from_gateways: NO_WAY, from_outlying: NO_WAY }; self.ties.len()];
         let alike = (0..self.ties.len()).filter(|&it| self.county_of[it] == self.county_of[target]);
-        open.extend(alike.map(|district| Reverse((UNCHARTED, district))));
-        while let Some(Reverse((distance, district))) = open.pop() {
-            if distances[district] != NO_WAY {
+        let ends =
+            alike.map(|district| Reverse((if district == target { 0 } else { UNCHARTED }, district, false)));
+        let mut open = BinaryHeap::from_iter(ends);
+        while let Some(Reverse((distance, district, is_outlying))) = open.pop() {
+            let Distance { from_gateways, from_outlying } = &mut distances[district];
+            let known = if is_outlying { from_outlying } else { from_gateways };
+            if *known != NO_WAY {
                 continue;
             }
-            distances[district] = distance;
-            for &(next, by) in self.ties[district].iter().filter(|tie| distances[tie.0] == NO_WAY) {
+            *known = distance;
+            let mut reach = |district, is_outlying, length| {
+                open.push(Reverse((distance.saturating_add(length).min(NO_WAY - 1), district, is_outlying)))
+            };
+            reach(district, !is_outlying, if is_outlying { 0 } else { self.hop(district) });
+            for &(next, by) in self.ties[district].iter().filter(|tie| is_outlying == (tie.1 == Bond::Radio))
+            {
                 let toll = match self.county_of[next] {
                     county if !trail.dead_ends.contains(&Some(county)) => 0,
                     county if county == self.county_of[target] => BROKEN,
                     _ => continue,
                 };
-                open.push(Reverse((distance.saturating_add(length(by, trail) + toll).min(NO_WAY - 1), next)));
+                reach(next, is_outlying, self.length(next, by, trail) + toll);
             }
         }
         distances
+    }
+
+    pub fn is_funnel(&self, district: District) -> bool {
+        self.ties[district].iter().any(|tie| tie.1 == Bond::Satellite)
+    }
+
+    /// On a district's channel.
+    fn hop(&self, district: District) -> u32 {
+        RADIO_HOP + if self.is_funnel(district) { FUNNEL } else { 0 }
+    }
+
+    fn length(&self, from: District, by: Bond, trail: Trail) -> u32 {
+        match by {
+            Bond::Fiber if trail.is_overland => CUT_FIBER,
+            Bond::Fiber => 1,
+            Bond::Link | Bond::Satellite => RADIO_HOP / 16,
+            Bond::Radio => self.hop(from),
+            Bond::Window => 16 * RADIO_HOP,
+        }
     }
 
     /// The counties on a shortest way from one district to another, in order, without this one and the last.
     pub fn counties_between(&self, from: District, target: District, trail: Trail) -> Vec<CountyCode> {
         let distances = self.distances(target, trail);
         let way = std::iter::successors(Some(from), |&here| {
-            let nearer = self.ties[here].iter().filter(|&&(next, _)| distances[next] < distances[here]);
-            nearer
-                .min_by_key(|&&(next, by)| distances[next].saturating_add(length(by, trail)))
-                .map(|tie| tie.0)
+            let is_nearer =
+                |tie: &&(District, Bond)| distances[tie.0].from_gateways < distances[here].from_gateways;
+            let by_way_of = |&&(next, by): &&(District, Bond)| {
+                let Distance { from_gateways, from_outlying } = distances[next];
+                self.length(here, by, trail).saturating_add(if by == Bond::Radio {
+                    from_outlying
+                } else {
+                    from_gateways
+                })
+            };
+            self.ties[here].iter().filter(is_nearer).min_by_key(by_way_of).map(|tie| tie.0)
         });
         let mut counties = Vec::from_iter(way.map(|district| self.county_of[district]));
         counties.retain(|county| ![self.code, self.county_of[target]].contains(county));
@@ -158,15 +202,5 @@ impl Chart {
                 }));
             }
         }
-    }
-}
-
-fn length(by: Bond, trail: Trail) -> u32 {
-    match by {
-        Bond::Fiber if trail.is_overland => CUT_FIBER,
-        Bond::Fiber => 1,
-        Bond::Link => RADIO_HOP / 16,
-        Bond::Radio => RADIO_HOP,
-        Bond::Window => 16 * RADIO_HOP,
     }
 }

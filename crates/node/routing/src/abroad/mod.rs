@@ -23,7 +23,7 @@ use crate::search::{AILING, BLOCKED, Terms, Tree, idle_hop_cost};
 use crate::topology::Topology;
 use crate::{Hop, Journey, Router, Step};
 pub(crate) use chart::Chart;
-use chart::{District, NO_WAY, RADIO_HOP};
+use chart::{Distance, District, NO_WAY, RADIO_HOP};
 pub(crate) use parts::Parts;
 pub(crate) use refusals::{Refusals, TERM};
 
@@ -63,7 +63,7 @@ pub struct Exit {
 /// How far some district is.
 struct Bearing {
     from_here: u32,
-    from_gates: Box<[u32]>,
+    from_gates: Box<[Distance]>,
 }
 
 /// What has been worked out from the chart. No fault changes it.
@@ -159,13 +159,17 @@ impl Choice<'_> {
         let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { nearest };
         trail.nearest = NonZero::new(limit).filter(|_| limit != NO_WAY);
         let gates = chart.gates.iter().zip(&approaches.gates).zip(&bearing.from_gates);
-        let by_gates =
-            gates.filter(|&(_, &distance)| distance < limit).filter_map(|((gate, approach), &distance)| {
+        let by_gates = gates.filter(|&(_, &distance)| distance.from_gateways < limit).filter_map(
+            |((gate, approach), &distance)| {
                 let (cost, guests) = approach.as_ref()?;
-                // From a gateway too, the first hop by radio leads only to the edge of its district.
-                let first = if gate.is_outlying { RADIO_HOP / 8 * 9 } else { distance.min(RADIO_HOP) };
-                Some((*cost, distance.saturating_add(first), guests[target.index() % guests.len()]))
-            });
+                // A gateway wins a tie.
+                let beyond = match gate.is_outlying {
+                    true => distance.from_outlying.saturating_add(RADIO_HOP / 8),
+                    false => distance.from_gateways,
+                };
+                Some((*cost, beyond, guests[target.index() % guests.len()]))
+            },
+        );
         let itself = topology
             .graph
             .guest_named(target)
@@ -193,7 +197,7 @@ impl Bearings {
             .or_insert_with(|| {
                 let distances = chart.distances(target, trail);
                 let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
-                Bearing { from_here: distances[here], from_gates }
+                Bearing { from_here: distances[here].from_gateways, from_gates }
             })
     }
 }
