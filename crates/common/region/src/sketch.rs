@@ -1,10 +1,10 @@
 //! A county as others know it: enough to choose a border for one of its nodes, and no more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Districts, Medium, NodeId, NodeKind, Region};
+use crate::{Districts, Medium, NodeId, NodeKind, Plan, Region};
 
 /// A county's districts, and what joins each to another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Sketch {
     pub unlinked: Vec<u16>,
     /// What its fastest channel sends while it is on the air.
     pub air_bytes_per_s: u32,
+    /// The first number of each run of nodes on shared channels that lead to the same places, and the first of all those.
+    pub twins: Vec<(u16, Option<u16>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,7 +92,18 @@ impl Sketch {
             (channel.frame_bytes as f64 / channel.airtime(channel.frame_bytes).as_secs_f64()).ceil() as u32
         });
         let air_bytes_per_s = rates.max().unwrap_or(0);
-        Self { runs, ties: ties.into_iter().collect(), unlinked: unlinked(region), air_bytes_per_s }
+        Self {
+            runs,
+            ties: ties.into_iter().collect(),
+            unlinked: unlinked(region),
+            air_bytes_per_s,
+            twins: twins(region),
+        }
+    }
+
+    /// `None` for a node that leads nowhere else.
+    pub fn first_twin(&self, number: u16) -> Option<u16> {
+        self.twins[..self.twins.partition_point(|run| run.0 <= number)].last()?.1
     }
 
     pub fn is_unlinked(&self, number: u16) -> bool {
@@ -119,4 +132,28 @@ fn unlinked(region: &Region) -> Vec<u16> {
         edges.push(node.number().saturating_add(1));
     }
     edges
+}
+
+/// Twins are on one island, or on the same channels. The last run has none, for the nodes that are newer than the sketch.
+fn twins(region: &Region) -> Vec<(u16, Option<u16>)> {
+    let (plan, mut channels) = (Plan::unkeyed(region.clone()), vec![Vec::new(); region.nodes.len()]);
+    for (place, channel) in region.channels.iter().enumerate() {
+        let is_shared = region.is_shared(channel);
+        channel.members.iter().for_each(|node| channels[node.index()].push((place, is_shared)));
+    }
+    let mut firsts = BTreeMap::new();
+    let mut first_twin = |node: NodeId| {
+        let (island, channels) = (plan.island_of(node), &channels[node.index()][..]);
+        (!region.is_guest(node) && channels.iter().any(|&(_, is_shared)| is_shared)).then_some(())?;
+        let leads_to = match plan.islands()[island.index()].len() {
+            1 => (channels.len() > 1).then_some((None, channels))?,
+            _ => (Some(island), &[][..]),
+        };
+        Some(*firsts.entry(leads_to).or_insert(node.number()))
+    };
+    let mut runs = Vec::from_iter(region.node_ids().map(|node| (node.number(), first_twin(node))));
+    runs.extend(u16::try_from(region.nodes.len()).map(|end| (end, None)));
+    runs.dedup_by_key(|run| run.1);
+    runs.shrink_to_fit();
+    runs
 }

@@ -74,6 +74,20 @@ fn a_version_5_plan_opens_with_its_treaty() {
 }
 
 #[test]
+fn a_sketch_names_the_twins_on_a_shared_channel() {
+    let linked = MAP.replace(
+        "link = [",
+        r#"link = [{ a = "quay", b = "mast", name = "pier", carrier = "wifi", rate_bps = 1000000 }, "#,
+    );
+    for (map, first) in [(MAP, None), (&linked, Some(0))] {
+        let Survey { region, counties, .. } = Survey::parse(map).unwrap();
+        let division = Division::new(region, &counties, 1, |part| OperatorKey::new([part as u8; 32]));
+        let west = &division.parts[1].plan.region.counties()[0].sketch;
+        assert_eq!([0, 1, 2, 9].map(|number| west.first_twin(number)), [first, first, None, None]);
+    }
+}
+
+#[test]
 fn only_its_own_operators_word_since_its_plan_gives_an_app_a_host() {
     let division = division();
     let [west, mid, east] = &division.parts[..] else { panic!("three counties") };
