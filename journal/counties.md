@@ -66,3 +66,24 @@ Members of two counties must read each other's frames to take turns. A secret fo
 
 In its flood, urgent mail first had half of a port in each of its two lanes, which together is all of it, and our own text waited 3,172 s. The two lanes now share a quarter.
 I had also guessed that our texts would wait under half an hour, and the test now allows an hour, with more of them. Deferral only orders a queue, so a flood can spend an idle modem's allowance, and our mail is first only when that comes back. Holding imported texts to half of the duty outright would cure that, but would idle the radios of a county that honest mail must cross. That was not tried.
+
+## Emergencies across twelve counties
+
+The whole [hurricane](hurricane.md) gave twelve counties 1.57 times one region's p99. The table above had hidden that by ending at second 72, and not by its thinning, as texts keep quiet in a wave of emergencies.
+So these are `storm` with `--nodes 5000 --satellites 0.1` on `sx1262`, played to second 165. They keep all 9,200 emergencies that need the air, and 1% of such texts. Each figure is one run, of five minutes of CPU, and each row adds to the one above.
+
+| seed 7401, emergencies, s | mean | p90 | p99 |
+| --- | --- | --- | --- |
+| One region | 1.38 | 2.57 | 5.35 |
+| Twelve counties | 1.69 | 3.30 | 9.86 |
+| The chart counts the hop between a district's edge and its gateways, so a way by satellite is no longer a hop too cheap | 1.67 | 3.16 | 10.57 |
+| A radio is in the district of a gateway on its own channel. By distance alone, it could tie districts that share none | 1.61 | 2.98 | 9.60 |
+| A channel with a satellite terminal costs 0.7 of a hop more, as it does at home | 1.54 | 2.90 | 8.07 |
+| A border defers urgent mail once it is 30 minutes ahead of its share, and not 4 | 1.49 | 2.76 | 7.17 |
+| Guests have deputies, on a build with other work in it too | 1.45 | 2.67 | 6.71 |
+
+That ends at 1.254 times, where 1.25 is allowed. On the fresh seed 4712 the last build gave 6.44 s against one region's 7.14 s, or 0.90 times, with the same mean. One or two full channels decide the p99, so it is noisy. The storm with all its texts was not played again.
+
+We had suspected the three bytes that a trail and a code add, and did not try to shorten them. The price of the longer burst is that a neighbour's flood competes with our own emergencies on equal terms for about 150 messages, where it did for 20.
+
+An idle node's own memory is then 3,484 kB in such a county, against 3,452 in a region of 1,000, measured [as before](treaties.md#a-nodes-memory). Before these changes it was 3,436 against 3,440.

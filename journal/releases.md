@@ -35,7 +35,7 @@
 | `harbor design` at 5,000 nodes | | Unfinished after 50 minutes | It works | Missed |
 | [`storm` on 5,000 real processes](slow-machines.md) | | Every promise held, with 0.5% unshown at the end | Every promise, to its end | Holds, in one run |
 | Three counties keep every promise | | They do | | Holds |
-| Twelve counties' emergencies, against one region's | | 1.57 | 1.25 | Missed by 26% |
+| Twelve counties' emergencies, against one region's | | 1.254 and 0.90 | 1.25 | Just missed on one of two seeds, [with 1% of the texts](counties.md#emergencies-across-twelve-counties) |
 | A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
 | Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
 
