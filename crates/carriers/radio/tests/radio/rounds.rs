@@ -102,6 +102,23 @@ fn a_long_queue_of_old_texts_is_not_held_to_an_even_share_of_the_turns() {
 }
 
 #[test]
+fn a_begun_batch_of_newer_texts_holds_up_no_older_ones() {
+    for seed in 0..8 {
+        let mut rig = town(22, ModemKind::Sx1262, seed);
+        send_aged(&mut rig, 2, 100, 0);
+        // These cut its turn short.
+        for _ in 0..3 {
+            rig.run(secs(1));
+            rig.send(2, 1, Kind::Emergency, 50);
+        }
+        let others = Vec::from_iter((3..22).flat_map(|house| send_aged(&mut rig, house, 200, 500)));
+        let oldest = send_aged(&mut rig, 2, 20, 1000);
+        assert!(rig.run_until(secs(3000), |rig| have_come(rig, &oldest) == oldest.len()));
+        assert!(have_come(&rig, &others) < others.len() / 2, "newer texts went first, seed {seed}");
+    }
+}
+
+#[test]
 fn nobody_goes_on_waiting_for_the_old_texts_of_a_member_that_has_died() {
     let mut rig = town(102, ModemKind::Sx1262, 1);
     send_aged(&mut rig, 2, 800, 1000);
