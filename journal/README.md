@@ -143,6 +143,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/changed-tests-and-names](checks/changed-tests-and-names.md): A model's rulings on the tests changed since 0.4.0, and a call that lost its name
 - [checks/eased-tests](checks/eased-tests.md): A model's rulings on later changes to tests, and the post that reached a removed member
 - [checks/guides](checks/guides.md): Where a model was stopped when it followed the three guides
+- [checks/mixed-faults](checks/mixed-faults.md): What a model tried on real nodes with three counties, full disks, restores and wrong clocks
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
 - [groups](groups.md): Why a group is a copy for each member, how its lists come to agree, and check-ins across the radios

@@ -31,5 +31,7 @@ The test counts two members as agreeing when one has been told that the other do
 | The checker's rule for replacing a check-in | Stricter: the end of a need may now be replaced only by another |
 | The log's exhaustive stories | As strict. A hidden row is allowed only where a check-in replaced it, and the old stories have none |
 | Eight saved trials, and the expected failures for borders, floods and noise | Stricter: each must now pass, on the same story or more |
-| `passes_tell_of_a_crowd…` | As strict. Its yardstick is now a crowd whose home is gone, as a revocation alone no longer forces proofs |
+| `passes_tell_of_a_crowd…` | As strict. Its yardstick is now a crowd whose home is gone and whose heir has restarted, as only that still forces proofs. The two earlier yardsticks must now take under half its air |
 | `family.test.js` and `groups.test.js` | Stricter: the old steps stay, and there are more steps and languages |
+| `one_command_each_gives_both_plans_the_same_border…` | As strict. The first repeat may now change only the vouchers, and the next still nothing |
+| A desk's twin, in the node's `calls.rs` | Stricter. It no longer expects the twin to be offered the call, but requires that the dispatcher is, wherever the twin may be |
