@@ -53,6 +53,26 @@ These are whole scenarios from the reference generator, played once each at b144
 A short check had suggested that callers now know 8 to 17 s later. These means are 3 s later, which is well within the seeds' spread, but the two builds were not played on the same seeds. Nothing was changed.
 On 8601 the slowest answers are those of one desk during the burst, and were not traced further. One call of 8603 waited 1,016 s, as the story puts its caller at the dead gateway.
 
+## A desk whose channel is full
+
+With 1,000 nodes and `--satellites 0.1`, the slowest callers waited about four minutes for their answers. That story has 100,000 residents for eight desks, so the busiest get about 200 calls in the burst, most by radio. We estimate that those alone fill nine tenths of a desk's channel, waits for turns included.
+
+A node hastened one answer in 2 s, and the rest waited for a lull. None came when the burst ended. A trace of one desk's channel, 40 s later, showed it still full, and most of what the neighbours sent was calls, far more than were then being made. We take those for reminders: an app sends an unanswered call again after a minute, in the answers' own lane, and several neighbours then contend with the desk's one modem.
+
+These runs keep every call and emergency and 1 to 2% of the texts, and stop at 500 s. Each cell has three p99s in seconds: a call of the burst is shown, an emergency text is, and a caller of the first 400 s knows. Each row was played once, by itself.
+
+| | satellites, 8620 | satellites, 8621 | `grid` 8614 | `shore` 72 | `mesh` 71 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 5.1, 4.4, 86 | 5.4, 5.5, 136 | 2.6, 4.1, 41 | 54, 45, some never | 43, 58, 79 |
+| The first reminder comes at 150 s | 5.1, 4.3, 78 | 5.8, 5.4, 106 | | | |
+| One answer is hastened each second | 6.6, 4.5, 52 | 7.0, 10, 79 | | | |
+| At 40 s an answer goes whatever the pace (chosen) | 5.4, 5.4, 48 | 8.4, 8.4, 59 | 2.6, 4.1, 42 | 55, 50, 128 | 43, 58, 79 |
+
+The two that lost each change one constant, `REMINDERS` or `PACE`. The chosen rule does nothing until answers are late, and then costs the slowest emergencies up to 5 s. We accept that, as a caller who hears nothing sends a copy that is several times an answer's size.
+No order of sending can meet both of that story's targets. That needs shorter calls, or a second channel at such a desk.
+
+Calls on `shore` 72 and `mesh` 71 are far slower here, with or without the change, than the 18 and 9 s of [the first design](calls.md). That was not traced.
+
 ## A hotline that the plan doesn't list
 
 The reference `hotline` lists no dispatcher, so its desk is an ordinary resident. On seeds 8601 to 8603 at b1447616 every emergency was shown, the slowest after 12 s, and the later ones' p99 was 6.2 to 6.8 s.

@@ -27,7 +27,7 @@
 | The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
 | [5,000 nodes](hurricane.md): emergencies' p99 | 11.3, thinned | 18, and 13 thinned | 9 | Missed by twice |
 | The same with satellites | 5.7 | 5.1 | 4 | Missed by 28% |
-| `calls` with satellites: shown, and the caller knows. One seed at 5,000 nodes, thinned | 5.1, 134 | 4.7, 96. Whole at 1,000 nodes to second 900: 6.8, about 245 | 4, 45 | Missed |
+| `calls` with satellites: shown, and the caller knows. One seed at 5,000 nodes, thinned | 5.1, 134 | 4.7, 96. Whole at 1,000 nodes to second 900: 6.8, about 245 | 4, 45 | Missed, as [a busy desk's channel is full](calls-at-gateways.md#a-desk-whose-channel-is-full). A later change took the wait from 86 and 136 to 48 and 59 on two thinned seeds of 1,000 nodes, and slowed their calls |
 | `front` there: later emergencies' p99, thinned, to second 1,500 | | 7.2 | 8 | Holds only thinned |
 | News, as a share of a channel | About 10% | 2.1 to 4.5% | 2% | Missed |
 | A radio node's memory there | 30 MB | 27 MB | 16 MiB | Missed by 60% |

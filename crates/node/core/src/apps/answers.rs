@@ -4,7 +4,7 @@
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
 //! node, and they share a frame. So does urgent news of a move, for want of which an emergency may wait, and much later any other urgent note.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::{Call, Instant, Lane};
@@ -21,6 +21,9 @@ const MOST_AT_ONCE: usize = 6;
 const PACE: Duration = Duration::from_secs(2);
 /// It may run so many answers ahead of that pace.
 const MOST_AHEAD: u32 = 6;
+/// An answer that is overdue by this much goes whatever the pace. Its caller would soon send her call again, which is several
+/// times as long, and those copies would keep the answers off the air.
+const LONGEST_PACING: Duration = Duration::from_secs(15);
 /// A phone may be on for only a minute.
 const MOVE_OVERDUE: Duration = Duration::from_secs(10);
 const NOTE_OVERDUE: Duration = Duration::from_secs(300);
@@ -29,6 +32,8 @@ const NOTE_OVERDUE: Duration = Duration::from_secs(300);
 pub struct Answers {
     /// Those that this node holds as urgent receipts, by when they are overdue.
     held: BTreeMap<(Instant, Key), Fingerprint>,
+    /// The answers among them.
+    answers: BTreeSet<(Instant, Key)>,
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
 }
@@ -36,7 +41,8 @@ pub struct Answers {
 impl Answers {
     pub fn deadline(&self) -> Option<Instant> {
         let allowed_at = Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(PACE * MOST_AHEAD);
-        self.held.first_key_value().map(|(&(at, _), _)| at.max(allowed_at))
+        let latest = self.answers.first().map_or(allowed_at, |&(at, _)| at + LONGEST_PACING);
+        self.held.first_key_value().map(|(&(at, _), _)| at.max(allowed_at.min(latest)))
     }
 
     /// Call it before routing, so that one which comes overdue keeps the budget that it came with.
@@ -60,20 +66,25 @@ impl Answers {
                 };
                 let overdue_at = cx.now + patience.saturating_sub(entry.age(second));
                 self.held.insert((overdue_at, key), entry.fingerprint);
+                self.answers.extend((entry.role != Role::Note).then_some((overdue_at, key)));
             }
         }
         while self.deadline().is_some_and(|at| at <= cx.now)
-            && let Some(first) = self.held.first_entry()
+            && let Some((&(_, key), &fingerprint)) = self.held.first_key_value()
         {
-            match waiting(cx, first.key().1, *first.get()) {
+            match waiting(cx, key, fingerprint) {
                 Some(_) => self.hasten(cx),
-                None => _ = first.remove(),
+                None => _ = self.pop_oldest(),
             }
         }
     }
 
+    fn pop_oldest(&mut self) -> Option<((Instant, Key), Fingerprint)> {
+        self.held.pop_first().inspect(|(place, _)| _ = self.answers.remove(place))
+    }
+
     fn hasten<D: Disk>(&mut self, cx: &mut Context<D>) {
-        let oldest = std::iter::from_fn(|| self.held.pop_first());
+        let oldest = std::iter::from_fn(|| self.pop_oldest());
         let found = oldest.filter_map(|((_, key), fingerprint)| Some((key, waiting(cx, key, fingerprint)?)));
         for (key, entry) in Vec::from_iter(found.take(MOST_AT_ONCE)) {
             cx.tally.count("answers_hastened");
