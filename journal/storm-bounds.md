@@ -99,6 +99,5 @@ None of these was built or measured.
 | change | for |
 | --- | --- |
 | A mirror passes a silent ward's copies to its own mirror at once | `real-storm`, `nights` |
-| Under a backlog, a refresh of notes waits unless a node on its way has been down | `shelter` |
 | A resubmitted text gets a copy at each mirror, as a first copy does | The 13 of `storm-crashes` |
 | A node holds a closed app's receipt, and drops it when a later one covers it | `pockets` |

@@ -120,3 +120,23 @@ fn the_hop_before_is_the_holder_behind_a_gateway_only_once_its_mirror_has_died()
         assert_eq!(count(&outcome, "sent_for_relay") > 0, !has_mirror, "{:?}", outcome.summary.counts);
     }
 }
+
+/// Bob stays at Ann's node, where others' texts take all the duty for over an hour.
+#[test]
+fn a_shelter_with_a_backlog_tells_of_its_visitors_again_only_after_a_loss() {
+    let batches = |texts, has_outage: bool| {
+        let mut story = Story::new([0, 1], &[], &[&[0, 1, 2]]);
+        story.crowd = vec![0; 8];
+        story.go(5, BOB, 0);
+        (0..texts).for_each(|text| _ = story.send(600, [ResidentId(3 + text % 8), CAI], 1000));
+        if has_outage {
+            story.outage(1, [100, 400]);
+            story.crowd.push(1);
+            [ANN, CAI].into_iter().for_each(|witness| _ = story.send(110, [witness, ResidentId(11)], 20));
+        }
+        story.send(2900, [ANN, BOB], 20);
+        count(&story.play(3000, &[]), "note_batches")
+    };
+    let [idle, busy, stormy] = [batches(0, false), batches(200, false), batches(200, true)];
+    assert!(busy < idle && busy < stormy, "{idle}, {busy} and {stormy}");
+}

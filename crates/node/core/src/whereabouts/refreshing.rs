@@ -48,6 +48,8 @@ struct Refresh {
     told_until: Instant,
     /// When IP was last seen to reach the home.
     reached_at: Instant,
+    /// When its first visitor came.
+    since: Instant,
     sent_at: Option<Instant>,
     due: Instant,
     wait: Duration,
@@ -57,6 +59,16 @@ struct Refresh {
 }
 
 impl Refresh {
+    /// Behind a backlog, a crowd's notes take the air of many texts. So up to the longest wait, they need a sign of a loss.
+    fn can_wait<D>(&self, cx: &mut Context<D>) -> bool {
+        let Some(keeper) = self.keeper.filter(|keeper| !keeper.is_abroad()) else { return false };
+        let silence = cx.now - self.sent_at.unwrap_or(self.since);
+        silence < REFRESHES[1]
+            && matches!(cx.routes.outlook(cx.now, keeper), Outlook::Slow { .. })
+            && cx.routes.quiet_since().is_none()
+            && cx.routes.last_loss(cx.now, keeper).is_none_or(|loss| loss.at < Due::at(cx.now).minus(silence))
+    }
+
     /// The new keeper has heard of the visitors who came before this. So a link's flap has no crowd told of again.
     fn known_until<D>(&mut self, cx: &Context<D>, home: NodeId, last_keeper: Option<NodeId>) -> Instant {
         if last_keeper == Some(home) {
@@ -87,6 +99,7 @@ impl Refreshes {
                 keeper,
                 told_until: Instant::ZERO,
                 reached_at: Instant::ZERO,
+                since: cx.now,
                 sent_at: None,
                 due: cx.now + wait,
                 wait,
@@ -117,7 +130,7 @@ impl Refreshes {
                 refresh.due = refresh.due.min(cx.now + REFRESHES_ABROAD[usize::from(is_slow)]);
             }
             let before = std::mem::replace(&mut refresh.keeper, keeper);
-            let (is_due, mut news_from) = (refresh.due <= cx.now && is_idle, None);
+            let (is_due, mut news_from) = (refresh.due <= cx.now && is_idle && !refresh.can_wait(cx), None);
             if is_due {
                 refresh.wait = (refresh.wait * 4).min(REFRESHES[1]);
                 (refresh.due, refresh.sent_at) = (cx.now + refresh.wait, Some(cx.now));
