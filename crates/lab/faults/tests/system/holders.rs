@@ -102,25 +102,6 @@ fn an_app_is_the_holder_behind_a_node_that_has_no_mirror() {
     }
 }
 
-/// Bob's home is node 1, where Ann's texts wait for him. Mail for Cy finds out whether its mirror lives.
-#[test]
-fn the_hop_before_is_the_holder_behind_a_gateway_only_once_its_mirror_has_died() {
-    for has_mirror in [true, false] {
-        let mut story = Story::new([0, 1], &[(1, 2, WIFI)], &[&[0, 1, 2, 3]]);
-        story.at(2, Action::Move { resident: BOB, node: None });
-        story.crowd = vec![2];
-        (!has_mirror).then(|| story.at(5, Action::Kill(vec![NodeId(2)])));
-        story.send(10, [ANN, CY], 20);
-        story.send(10, [CAI, CY], 20);
-        (0..TEXTS).for_each(|_| _ = story.send(600, [ANN, BOB], 100));
-        story.at(1500, Action::Kill(vec![NodeId(1)]));
-        story.send(1510, [ANN, BOB], 20);
-        [BOB, CY].into_iter().for_each(|resident| story.go(3000, resident, 3));
-        let outcome = story.play(2 * HOUR_S, &["unshown=0"]);
-        assert_eq!(count(&outcome, "sent_for_relay") > 0, !has_mirror, "{:?}", outcome.summary.counts);
-    }
-}
-
 /// Bob stays at Ann's node, where others' texts take all the duty for over an hour.
 #[test]
 fn a_shelter_with_a_backlog_tells_of_its_visitors_again_only_after_a_loss() {

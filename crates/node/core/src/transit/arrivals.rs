@@ -54,9 +54,10 @@ impl Transit {
                     return cx.custody.rest(cx.now, key, RELAYED_REST);
                 }
                 cx.tally.count("forwarded");
-                if let Some(hop) = hop.filter(|hop| cx.routes.graph().is_metered(hop.from))
-                    && is_shadowed(cx, cx.routes.graph().contact(hop).peer, &entry)
-                {
+                let graph = cx.routes.graph();
+                if let Some(hop) = hop.filter(|hop| {
+                    graph.is_metered(hop.from) && is_shadowed(graph, graph.contact(*hop).peer, &entry)
+                }) {
                     self.shadows.keep(cx, hop, key, &entry);
                 }
                 if self.doubts.send_again(cx, key, &entry).is_none() {
@@ -148,7 +149,8 @@ impl Transit {
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
             if let Some(hop) =
                 came_by.filter(|hop| border.is_none() && cx.routes.graph().is_metered(hop.from))
-                && let Some(entry) = cx.custody.index.get(key).filter(|it| is_shadowed(cx, cx.me, it))
+                && let Some(entry) =
+                    cx.custody.index.get(key).filter(|it| is_shadowed(cx.routes.graph(), cx.me, it))
             {
                 self.manifests.note_arrival(
                     now,

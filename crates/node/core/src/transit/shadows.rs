@@ -89,7 +89,7 @@ impl Shadows {
         if let Some(entry) = cx.custody.index.get(key)
             && (entry.lane, entry.standing()) == (Lane::Receipt, Standing::Repair)
             && origin.index() < cx.routes.reach().len()
-            && is_shadowed(cx, origin, &Entry { lane: Lane::Text, ..entry })
+            && is_shadowed(cx.routes.graph(), origin, &Entry { lane: Lane::Text, ..entry })
             && let Some(mut bundle) = cx.custody.peek(cx.now, key).filter(|it| it.age < OLDEST_BROUGHT)
         {
             // Only its app knows its age, which therefore earns it no earlier turn.
