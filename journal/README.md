@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [time-of-writing](time-of-writing.md): Saying when a message was written, and hiding who wrote first
 - [receipts](receipts.md): Sending fewer receipts by radio
 - [trains](trains.md): One tag for several texts to the same person
+- [air-of-a-storm](air-of-a-storm.md): Where a storm's air goes, a batch that held up first texts, and what bounds each map
 - [first-texts](first-texts.md): First texts first, the cheapest next, and a share that grows with the crowd
 - [check-ins](check-ins.md): "I'm safe" in two bytes, replacing one that is queued, and names in first messages
 - [bytes-on-the-air](bytes-on-the-air.md): What a text costs on each radio hop, and its floor

@@ -21,10 +21,11 @@
 | `lost-homes`: repair's share | 0.52 | 0.08 | 0.10 | Holds |
 | A town on one channel: emergencies' p50 and p99 | 334, 499 | 44, 102 | 30, 70 | Missed by 46% |
 | [`storm`, `hotline` and `pests`](slowest-emergencies.md#receipts-that-keep-up): emergencies, with apps that have been restarted | | Means from 7% quicker to 5% slower | No slower | Holds in `storm` and in the burst of `hotline`. The p99 is 13 to 14% longer in `pests` and later in `hotline`, and 3 to 6% longer in all three on [six other seeds](quicker-hop.md#like-for-like) |
-| `storm-long`: texts' p50 | 1,192 | 1,024 | 750 | Missed by 37% |
-| Their p99 | 2,074 | 2,537 | 1,600 | Missed by 59%, and **worse than 0.4.0** |
-| First texts' p99 | 2,038 | 1,230 | 750 | Missed by 64% |
-| The same three on `mesh` | 1,458, 3,887, 3,653 | 1,360, 4,338, 1,935 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
+| [`storm-long`](air-of-a-storm.md): texts' p50 | 1,192 | 1,015 | 750 | Missed by 35% |
+| Their p99 | 2,074 | Over 2,750 | 1,600 | Missed by over 70%, and **worse than 0.4.0** |
+| First texts' p99 | 2,038 | 1,159 | 750 | Missed by 55% |
+| The same three on `mesh` | 1,458, 3,887, 3,653 | 1,362, 4,392, 1,889 | 800, 1,800, 800 | Missed by 1.7 to 2.4 times. The p99 is **worse than 0.4.0** |
+| The same three on two seeds of `shore` | | 511, 4,511, 1,294 and 766, 6,113, 4,063 | 650, 2,000, 900 and 650, 4,533, 982 | Only the first median holds |
 | [5,000 nodes](hurricane.md): emergencies' p99 | 11.3, thinned | 18, and 13 thinned | 9 | Missed by twice |
 | The same with satellites | 5.7 | 5.1 | 4 | Missed by 28% |
 | `calls` with satellites: shown, and the caller knows. One seed at 5,000 nodes, thinned | 5.1, 134 | 4.7, 96. Whole at 1,000 nodes to second 900: 6.8, about 245 | 4, 45 | Missed, as [a busy desk's channel is full](calls-at-gateways.md#a-desk-whose-channel-is-full). A later change took the wait from 86 and 136 to 48 and 59 on two thinned seeds of 1,000 nodes, and slowed their calls |
@@ -39,7 +40,7 @@
 | A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
 | Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
 
-`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. Texts on `shore` have no figure, and nor has `storm-long` at 5,000 nodes.
+`storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. `storm-long` has no figure at 5,000 nodes.
 
 The register of who is safe, the post office, staged upgrades, planning for dark days and a deputy's key were not built. No part of them is in the release.
 
