@@ -53,6 +53,23 @@ These are whole scenarios from the reference generator, played once each at b144
 A short check had suggested that callers now know 8 to 17 s later. These means are 3 s later, which is well within the seeds' spread, but the two builds were not played on the same seeds. Nothing was changed.
 On 8601 the slowest answers are those of one desk during the burst, and were not traced further. One call of 8603 waited 1,016 s, as the story puts its caller at the dead gateway.
 
+## On the last seeds
+
+Seeds 8611 to 8616 gave means of 5.2, 21, 41 and 1.39 at 1375a13b. In two of them [one desk's calls all rang at the next too](bugs/twin_sends_calls_on.md). These six are whole scenarios with that mended, and with the next section's change, which was chosen before they were seen. Each also gives its seed to the simulator, so that each has other keys. Every promise held. The cells are as above.
+
+| seed | a call of the burst is shown | a later one | the caller knows | desks |
+| --- | --- | --- | --- | --- |
+| 8631 | 2.6, 2.7 | 13, 18 | 28, 26 | 1.17, 1.20 |
+| 8632 | 3.4, 3.6 | 12, 5 | 37, 25 | 1.11, 1.15 |
+| 8633 | 3.2, 3.0 | 8, 7 | 43, 42 | 1.15, 1.18 |
+| 8634 | 2.8, 2.8 | 14, 7 | 32, 37 | 1.11, 1.15 |
+| 8635 | 2.5, 2.4 | 21, 12 | 31, 23 | 1.13, 1.17 |
+| 8636 | 2.7, 2.6 | 28, 23 | 34, 26 | 1.12, 1.16 |
+| **Mean** | 2.9, 2.8 | 16, 12 | 34, 30 | 1.13, 1.17 |
+| Mean at c2ccee56, without that change | 2.8, 2.8 | 16, 12 | 55, 31 | 1.13, 1.16 |
+
+The whole difference is seed 8633, whose callers had waited 166 and 50 s. The twin's fix changed next to nothing on these seeds. Changes to other parts that landed just before e806519e are not in these runs.
+
 ## A desk whose channel is full
 
 With 1,000 nodes and `--satellites 0.1`, the slowest callers waited about four minutes for their answers. That story has 100,000 residents for eight desks, so the busiest get about 200 calls in the burst, most by radio. We estimate that those alone fill nine tenths of a desk's channel, waits for turns included.

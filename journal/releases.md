@@ -9,8 +9,8 @@
 | [Saved texts that are lost with their gateways](mirror.md) | 6,200 | 0 | 0 | Holds |
 | The mirror's airtime, measured in `storm-third` | | 0.5% | 1% | Holds |
 | "Saved" on real processes, p99 | 4 ms | 38 to 40 ms | 50 ms | Holds |
-| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 5.2, 21, 41 | 3, 30, 45 | The first misses by 73%, on seeds 8611 to 8616 at 1375a13b. Seeds 8601 to 8606 gave 2.6, 18 and 38 at b1447616. Whether the seeds or the code made the difference is not known |
-| Desks that show each call | | 1.39 | 1.25 | Missed by 11% in those runs. The earlier ones gave 1.13 |
+| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.9, 16, 34 | 3, 30, 45 | Holds, also if none is taken |
+| Desks that show each call | | 1.13 | 1.25 | Holds |
 | [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
 | `shelter`: later texts | 37,723 | 6,028 | 4,500 | Missed by 34% |
 | `wiped-homes`: the slowest emergency | 5,766 | 1.7 | 10 | Holds |
@@ -68,8 +68,8 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 
 ### Upgrades
 
-A black-box check upgraded five real nodes and their apps from each of the four earlier releases, with mail waiting everywhere. As written, it fails from each. It looks for an emergency with no recipient in the desk's conversation, and that is now a call. It also misses `plan` in the help, which is now an alias, and from 0.1.0 three older changes. The changelog lists all of these.
-A copy that looks in `harbor app calls` instead found the call, and no message missing, doubled or out of order, at 1375a13b.
+A black-box check upgraded five real nodes and their apps from each of the four earlier releases, with mail waiting everywhere. At 1375a13b no message was missing, doubled or out of order, but an emergency with no recipient was no longer in its sender's conversation, nor `plan` in the help. [Both are mended](calls-at-gateways.md#an-emergency-text-to-the-desks). From 0.1.0 it also misses three older changes, which the changelog lists.
+It has since been run eight times from 0.4.0, on a busy machine, and passed once. The other seven failed only because the node with no links warned of an emergency that can't leave. By reading, that is a copy from the stick which has turned 30 s old before the check looks. 0.4.0 logs the same warning, though its one run against itself passed.
 
 `storm` was not timed on real processes in turn with 0.4.0 on the last build.
 

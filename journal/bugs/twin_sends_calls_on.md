@@ -9,6 +9,6 @@ With 330 residents at a gateway, one desk in 200 has such a twin. The simulator 
 
 **Wrong guesses.** We suspected the seeds' maps, and two fixes that had landed since the last good runs. Counting the calls by the desks that showed them would have ruled those out in a minute.
 
-**Fix.** The first only ignored the twin's answer. That mended the burst, and left 1.77 desks for each call: once the twin was away, a call that the dispatcher had taken still waited for her, and so counted as stranded. Now a call is owed only to the dispatcher whom the plan names.
+**Fix.** The first only ignored the twin's answer. That mended the burst, and left 1.77 desks for each call: once the twin was away, a call that the dispatcher had taken still waited for her, and so counted as stranded. Now a call is owed only to the dispatcher whom the plan names, and seed 8614 gives 1.13.
 
 **Test.** `wherever_a_desks_twin_is_a_call_goes_on_only_if_its_dispatcher_does_not_take_it`.
