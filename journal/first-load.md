@@ -31,6 +31,8 @@ Check-ins, groups and counties then took it past the target again. The test of a
 As an example of the engine's package, the decoder took 421 kB, because SQLite's exported functions keep all of SQLite. As a plain dependency of the engine it stayed in the engine, for the same reason.
 SQLite doesn't link without its date functions. `gzip -9` would gain 4 kB more. The next steps are copies of `BTreeMap` (74 kB) and of the sorts (41), and `num-bigint` (14).
 
+Later fixes took the count to 1,505 kB. `--flatten --rereloop` and two more rounds of `-Oz` gained 8 kB, which leaves about 2 kB to spare. `--converge` and `--gufa` each gained under 2 kB. `--low-memory-unused` gained 9 kB, but our stack lies in low memory.
+
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 
 | | "s" | "z" |

@@ -36,7 +36,7 @@ bind() {
     wasm-bindgen --target web --remove-producers-section --out-name "$name" --out-dir "$built" \
         "target/wasm/wasm32-unknown-unknown/phone/$2"
     # Copies of a generic function then lie within gzip's window of each other. The names themselves are dropped.
-    wasm-opt -Oz --one-caller-inline-max-function-size 50 --reorder-functions-by-name \
+    wasm-opt -Oz --flatten --rereloop -Oz -Oz --one-caller-inline-max-function-size 50 --reorder-functions-by-name \
         "$built/${name}_bg.wasm" -o "$built/${name}_bg.wasm"
     rm "$built/${name}_bg.wasm.d.ts"
 }
