@@ -79,10 +79,10 @@ Seed 99001985 settles after 30 hours, and loses nothing. Its region's halves are
 | Of that, repairs | 101 | 125 |
 | For each call, kB | 6.1 | 5.9 |
 
-No message is shown in a call's first 4 s, which go to the dial and the handshake. By reading, the window of two pieces then stalls, as each answer waits behind the other direction's pieces.
+No message is shown in a call's first 4 s, which go to the dial and the handshake.
 Two files of 124 kB in all also crossed to their recipient's home and back. At least one had been delivered by a shortcut, and no release follows a copy in transit.
 
-A fifth more in each call would bring it within the day. A window of three pieces on such links is the first thing to try. The trial stays open.
+A fifth more in each call would bring it within the day. We guessed that the window of 2 KiB stalls behind the other direction's pieces. But on a later build, which takes 28.3 hours, 3 and 4 KiB took 29.0 and 31.0, and with 6 KiB a receipt never came. The trial stays open.
 
 ## The cost of a seed
 

@@ -12,12 +12,12 @@
 | [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.9, 16, 34 | 3, 30, 45 | Holds, also if none is taken |
 | Desks that show each call | | 1.13 | 1.25 | Holds |
 | [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
-| `shelter`: later texts | 37,723 | 6,028 | 4,500 | Missed by 34% |
+| `shelter`: later texts | 37,723 | 5,558 | 4,500 | Missed by 24%, on one seed |
 | `wiped-homes`: the slowest emergency | 5,766 | 1.7 | 10 | Holds |
 | `busy-gateway`, against its control | | 1.05 | 1.2 | Holds |
 | `nights`, against its control | | 5.0 | 2 | Missed by 2.5 times |
 | `real-storm`: emergencies | 216 | 2.4 | 20 | Holds |
-| `real-storm`: texts, three seeds | 15,097 | 3,564, 4,015, 9,394 | 3,300 | The mean misses by 71% |
+| `real-storm`: texts, three seeds | 15,097 | 3,931, 3,548, 3,446 | 3,300 | The mean misses by 10%, on seeds 8811 to 8813. Earlier seeds gave 3,564, 4,015 and 9,394, and [what strands texts](storm-bounds.md) is not cured |
 | `lost-homes`: repair's share | 0.52 | 0.08 | 0.10 | Holds |
 | A town on one channel: emergencies' p50 and p99 | 334, 499 | 44, 102 | 30, 70 | Missed by 46% |
 | [`storm`, `hotline` and `pests`](slowest-emergencies.md#receipts-that-keep-up): emergencies, with apps that have been restarted | | Means from 7% quicker to 5% slower | No slower | Holds in `storm` and in the burst of `hotline`. The p99 is 13 to 14% longer in `pests` and later in `hotline`, and 3 to 6% longer in all three on [six other seeds](quicker-hop.md#like-for-like) |

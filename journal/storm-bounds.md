@@ -80,17 +80,36 @@ The largest part is receipts and handshakes, which double. By reading, a phone t
 
 So no limit of the radios bounds this miss. The story also takes 28 minutes of one core, against an aim of ten, and its control takes 8.6. It has 356,000 attachments.
 
-## Shadows behind a gateway that has lost its mirror
+## Two changes
 
-The plan alone used to decide which nodes have shadows behind them. Now a gateway has them too while none of its neighbours by link has a route. The figures above are from before this change.
+The figures above are from before these. Each column below has only the change that it names, on one build. We had traced seeds 801 and 7203, and the others are fresh.
 
-| | before | the hop before keeps shadows | apps' texts are shadows too (chosen) |
+### A refresh of notes waits behind a backlog (kept)
+
+A shelter used to tell each keeper again after 30 minutes, and two hours after that. While the radios have a backlog it now waits up to four hours, unless a node on the way has been down. So a loss of notes that nobody sees is mended that much later.
+
+| p99 | before | after |
+| --- | --- | --- |
+| `shelter` 801 and 8811: later texts | 6,198, 6,361 | 5,239, 5,558 |
+| The burst's texts | 4,831, 5,101 | 4,903, 5,266 |
+| Emergencies' reach | 3.3, 2.9 | 3.1, 2.9 |
+| `real-storm` 8811 to 8813: texts' reach | 4,360, 3,575, 3,440 | 3,931, 3,548, 3,446 |
+
+`shelter` was stopped at 21,000 and 22,000 s, with 4 to 26 messages still on their way.
+
+### Shadows behind a gateway that has lost its mirror (taken back)
+
+In ac7f1606, a gateway has shadows behind it while none of its neighbours by link has a route.
+
+| | before | the hop before keeps shadows | apps' texts are shadows too |
 | --- | --- | --- | --- |
-| `real-storm` 7203, texts of its first 7,000 s: reach, p99 | 12,394 | 6,147 | 5,965 |
-| Those over 7,000 s | 470 | 271 | 246 |
+| `real-storm` 7203, to 32,000 s: texts' reach, p99 | 6,042 | 3,831 | 3,972 |
+| Seeds 8811 to 8813, to their ends | 4,360, 3,575, 3,440 | 4,687, 3,514, 3,441 | 5,175, 4,204, 3,474 |
 | `nights` 801 without local mail: the burst's texts over 4,400 s | 3,321 | 3,391 | 3,519 |
+| Those over 8,800 s | 1,997 | 2,055 | 1,761 |
 
-Each is one run, on a seed that we had traced, and no fresh seed was played. `real-storm` was read at about 25,000 s, and `nights` at about 5,400 s. So `nights` shows a cost of up to 6%, and says nothing of the texts that waited for dawn.
+We chose the last column on the traced seed alone, which was a mistake, as it loses on every fresh one. No manifest clears what an app brings, so we take needless copies to be the cause.
+The middle column gains a third where such a gateway dies with mail, and cost 7% on one other seed. It deserves more seeds.
 
 ## Left to try
 
