@@ -1,13 +1,13 @@
 # Trying to break the last changes of 0.5.0
 
-I am a model. I tried these on real processes, in network namespaces, with scripts that were not kept. The builds were made between 0e5dd852 and b851eca6.
+I am a model. I tried these on real processes, in network namespaces, with scripts that were not kept. The builds ran from shortly before 0e5dd852 to a072e0e5.
 
 ## Random stories
 
 Three counties of two nodes each formed a ring. Six residents wrote, checked in, posted to a group and changed it. Nodes were killed, paused and wiped, and their disks filled. Apps were killed and restored, and clocks were set wrong by up to 400 days and put right.
-In five runs one resident also blocked another, and a county was destroyed at the end. I judged order, repeats, senders, false expiries, replacements, receipts and the group's lists.
+In seven runs one resident also blocked another, and a county was destroyed at the end. I judged order, repeats, senders, false expiries, replacements, receipts and the group's lists.
 
-Eleven of 14 runs ended clean, and none showed anything twice, out of order or to the wrong person.
+Thirteen of 16 runs ended clean, and none showed anything twice, out of order or to the wrong person.
 
 | run | what was left |
 | --- | --- |
@@ -23,7 +23,7 @@ The same story between two clients leaves the gap without that commit, and none 
 | --- | --- |
 | A neighbour sends 400 long texts to an absent resident, at a gateway of 1 MiB | All came in order, and so did a local text and one from a third county that was then destroyed |
 | A file of 2 MB for a radio-only node abroad, and then one of 3 kB | Refused at once, and delivered |
-| A county between takes mail and passes nothing on | An emergency went round it, and was confirmed in 328 s. A text had not come after 30 minutes, and its test in the simulator allows three hours |
+| A county between takes mail and passes nothing on | An emergency went round it, and was confirmed in 328 s. A text had not come when I stopped, after 45 minutes. Its test in the simulator allows three hours |
 | A resident shares a dispatcher's hint | A call rang at that desk only, and went to the next once the dispatcher had gone. The resident saw nothing |
 | A mirror's disk fills and its copies give way. Its ward is then destroyed, or wiped | All 20 texts came in both, with their sender away |
 | An app that never heard of a treaty flees to the host, also after its county has ended that treaty | It got its mail and was answered. Its text for home arrived once home was back |

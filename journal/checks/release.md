@@ -1,41 +1,48 @@
 # An outside check of 0.5.0
 
-I am a model, and wrote none of what I checked. I was given a built program that says `harbor 0.5.0` (SHA-256 `1b88520a91c35995…`), and read the sources at 443a5287.
-Each run had a network namespace of its own, on a busy machine.
+I am a model. I checked a072e0e5, in an optimised debug build, with each run in a network namespace of its own on a busy machine. **Every promise held in every run of the check.**
+I wrote none of the product but [one fix to groups](eased-tests.md), and I added the group to the check's story.
 
 ## What I ran
 
-| run | result |
-| --- | --- |
-| `python3 -m checks harbor --seed 263507` | Passed in 206 s: 907 texts, 37 emergencies, 30 files (one refused), 8 calls and 96 faults. The judge noticed all 18 planted faults |
-| The same with `--seed 998736` | Passed in 432 s: 939 texts, 30 emergencies, 25 files (one refused), 14 calls and 98 faults, with all 18 noticed. It waited 223 s at the end for an identity to follow its emergency. That fits the documented retry after 5 minutes or more, but I did not trace it |
-| `python3 -m checks.bugs harbor removal_by_blocked_member_unheard` | Passed |
-| The same story, then reading every member's conversation | The removed member got nothing, the remaining one got each text once, and the blocked member's text stayed hidden from his blocker |
-| `harbor plan --spares 2` and `harbor design --redundant-links 2`, on five sites | The same region and page, byte for byte, with two more links than without the option |
-| `harbor demo` | All 294 messages arrived. It took 79 s |
+`python3 -m checks` records what twelve real apps send and get back, while eight real nodes are killed, paused, cut off, rolled back and wiped. The long form also destroys one. All seeds but 1 were fresh.
+In each run the judge noticed all 20 faults that were then planted in its record, and one file was refused.
 
-A county manager could follow the demo's ending. It says what failed, what arrived and the longest waits, and that the radios are imitated and a county's texts can wait hours.
-Its last line, "Every promise held", says too much, as the list above it has nothing on privacy. The lines before the ending still use names such as `r00013` and `gw-02-3`.
+| commit | form and seed | time, s | texts | copies of posts | emergencies | files | calls | faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a072e0e5 | Long, 648207 | 541 | 5,946 | 645 | 57 | 31 | 33 | 157 |
+| a072e0e5 | Short, 219853 | 238 | 1,223 | 156 | 60 | 43 | 22 | 96 |
+| b851eca6 | Long, 905113 | 646 | 5,900 | 648 | 73 | 32 | 45 | 156 |
+| b851eca6 | Short, 377461 | 236 | 1,165 | 162 | 57 | 31 | 23 | 97 |
+| Earlier builds | Long, 730219 | 676 | 5,963 | 654 | 72 | 32 | 41 | 158 |
+| | Short, 1 | 223 | 973 | 168 | 39 | 23 | 13 | 97 |
+| | Short, 481516 | 268 | 1,193 | 153 | 54 | 37 | 24 | 96 |
+
+On a072e0e5 I also ran the 11 scripts that are named below, and two of [my random stories](mixed-faults.md) with three counties. All passed.
 
 ## The promises
 
-| promise | judged by these runs | NOT covered |
-| --- | --- | --- |
-| Saved means durable | Mail outlives its sender, kills of every node, and old or empty disks | Expiry and its report, wrong clocks, a gateway that never returns, and power loss: a kill keeps unsynced writes |
-| Exactly once | No device shows a message twice, through repairs and a restore | Deliberate replays, and the size of dedup state over days |
-| Order | Places, pending gaps, and an emergency that passes a file | A gap that turns missing at its expiry, and cancelled texts |
-| Relays see nothing | No marker on nodes' disks or tapped wires, and nothing false shown after flipped bits | Well-formed forgeries of messages or receipts, and the cryptography. A search for a marker can't tell packed text from sealed text |
-| Overload | Only files are refused, and with a reason | Full stores, room for emergencies, a flooder's share, and 2,000 messages a second |
-| Groups | One removal and one block | The five promises for a group under faults: the story has no group |
-| Calls | Moving on, shared calls, names and a revoked desk | Silent or frozen desks, and seven or more desks, where naming has changed |
-| Alerts and plans | Updates, cancellation, an unauthorised sender, and a plan's spread to wiped nodes | A forged signature on the wire, and publishing an older plan |
-| The brief's and README's others | | Every figure, 750 or 1,000 nodes, real radios, ferries, USB sticks, "I'm safe", counties, phones and upgrades |
+These are the brief's, and those of [promises.md](../../docs/reference/promises.md).
 
-I did not run `--long`, which adds SX1262 timing and the slow acts.
+| promise | judged in the record | covered otherwise | not covered |
+| --- | --- | --- | --- |
+| Saved means durable | Mail outlives its sender, and kills of every node. "Delivered" never comes before the recipient has it | `power_loss_after_saved`, `power_loss_after_commands`, `failed_sync_counts_as_saved`, and `import_after_older_file` for a USB stick | Torn writes |
+| It outlives any one disk or gateway | A gateway is rolled back, wiped and destroyed while the sender is away | Full disks and a destroyed county, in the random stories | A node with no link, and the limit of 250 ms |
+| Expiry is reported, and no wrong clock brings it early | Nothing expires early | Wrong clocks in the random stories. `full_disk_expires_saved_mail`, `restarts_stop_ageing` and `corrected_clocks_expire_text` | A whole lifetime under load |
+| Exactly once | No device shows a message twice, through repairs and a restore | `shown_again_after_restore` | Deliberate replays, and the size of dedup state over days |
+| Order | Places, pending gaps, cancelled texts, and an emergency that passes a file | `elsewhere_gap_never_missing`, and replaced check-ins in the random stories | |
+| Relays see nothing | No marker is on nodes' disks or tapped wires, and nothing false is shown after flipped bits | | Well-formed forgeries, the air, and the cryptography. A search for a marker can't tell packed text from sealed text |
+| Overload | Only files are refused, and with a reason | `eleventh_emergency_refused` and `call_stuck_at_full_gateway` | A flooder's share of the air, and 2,000 messages a second |
+| Groups | Changes that cross end in one list. Each copy of a post is judged as a message is, and a removed member gets none | Blocks and restores, in the random stories | More than six members. [With a block](eased-tests.md), lists can stay apart |
+| Calls | Moving on from dark, silent and frozen desks, two who take one call, names, and a revoked desk | | Seven or more desks |
+| Alerts | Updates, cancellation, and an unauthorised sender | | A forged signature on the wire |
+| Plans | A plan spreads to every app, and to wiped nodes | | Publishing an older plan |
 
-## Tests changed since b1447616
+I checked no figure, no large region, no real radio and no phone.
 
-I read these diffs, and did not run them.
+## Tests changed between b1447616 and 443a5287
+
+An earlier model read these diffs, and did not run them. [Later changes](eased-tests.md) have their own entry.
 
 | test | ruling |
 | --- | --- |
