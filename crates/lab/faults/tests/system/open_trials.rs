@@ -3,13 +3,21 @@
 use crate::stranded::play_open;
 
 #[test]
-fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
-    play_open("99001483");
+#[should_panic(expected = "could have arrived, and was never shown")]
+fn known_issue_a_message_that_could_arrive_is_shown() {
+    play_open("103001097");
 }
 
 #[test]
-fn an_emergency_finds_an_evacuee_whose_county_had_only_the_node_that_died() {
-    play_open("101100607");
+#[should_panic(expected = "before its sender left or forgot it, and was never shown")]
+fn known_issue_a_saved_message_is_shown_in_a_trial_with_borders() {
+    play_open("103100184");
+}
+
+#[test]
+#[should_panic(expected = "only late")]
+fn known_issue_a_trial_with_borders_settles_within_a_day() {
+    play_open("103100080");
 }
 
 #[test]

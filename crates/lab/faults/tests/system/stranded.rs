@@ -140,3 +140,18 @@ fn a_brief_restart_makes_no_text_overdue_early() {
 fn a_restored_apps_text_by_radio_stays_below_its_confirmed_parent() {
     play_open("97004356");
 }
+
+#[test]
+fn a_gateway_goes_back_to_an_old_disk_while_its_mirrors_is_full() {
+    play_open("99001483");
+}
+
+#[test]
+fn an_emergency_finds_an_evacuee_whose_county_had_only_the_node_that_died() {
+    play_open("101100607");
+}
+
+#[test]
+fn overlapping_runs_of_replaced_check_ins_are_no_sign_of_a_restore() {
+    ["103000534", "103001116"].into_iter().for_each(play_open);
+}

@@ -36,6 +36,8 @@ impl Log {
                     && !above.parent().is_some_and(|mark| withdrawn.denies(above.first - 1, mark))
             };
             index -= self.lines[..=index].array_windows().rev().take_while(lies_between).count();
+            // Runs may overlap, and the one before has then already passed this one's end.
+            index = index.max(self.end_of(withdrawn).unwrap_or(index));
             is_forked |= self.close_run(withdrawn, &mut index, [by.expiry, Some(ended)], &mut changes);
             is_forked |= self.await_parent_of_run(withdrawn, &mut index, by.expiry, &mut changes);
         }
@@ -51,6 +53,11 @@ impl Log {
             self.divide(true, &mut changes);
         }
         changes
+    }
+
+    /// The line that is known to have the last of these messages.
+    fn end_of(&self, Withdrawn { run, .. }: &Withdrawn) -> Option<usize> {
+        self.lines.iter().position(|it| it.mark_at(run.last) == Some(run.mark))
     }
 
     /// Moves the index up to the run's first line. True if another life has some of its numbers.
