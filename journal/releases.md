@@ -37,7 +37,7 @@
 | [`storm` on 5,000 real processes](slow-machines.md) | | Every promise held, with 0.5% unshown at the end | Every promise, to its end | Holds, in one run |
 | Three counties keep every promise | | They do | | Holds |
 | Twelve counties' emergencies, against one region's | | 1.254 and 0.90 | 1.25 | Just missed on one of two seeds, [with 1% of the texts](counties.md#emergencies-across-twelve-counties) |
-| A neighbour takes only a fair share | | Its flood or oversized file takes more | | Missed |
+| A neighbour takes only a fair share | | [Its flood and its oversized file are held to it](neighbours-share.md) | | Holds in the tests |
 | Check-ins of 30,000 residents, p99 | | 933 to 1,036 | 1,200 | Holds |
 
 `storm-crashes` and the crowded channel's throughput also miss, and [the real storm's entry](real-storm.md#where-each-figure-stands) has those runs. [storm-bounds](storm-bounds.md) has `pockets`, three more seeds of `real-storm`, one of which misses for emergencies too, and what bounds each miss. `storm-long` has no figure at 5,000 nodes.
@@ -48,6 +48,17 @@ The register of who is safe, the post office, staged upgrades, planning for dark
 
 The goal was 10,000 fresh seeds on the last build. 5,000 from 99000000 were played at 17ab1ac3, with the default kinds of fault, which leave out borders and dispatchers who take calls. Nine failed. Each is saved in `crates/lab/faults/tests/late`.
 Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 placed a message out of order, and the rest passed.
+
+These later runs had every kind of fault, and borders where it says so.
+
+| first seed | build | played | failed |
+| --- | --- | --- | --- |
+| 101000000 | 41d5d0da | 3,000 | 5 |
+| 101100000, borders | 41d5d0da | 1,000 | 4 |
+| 102000000 | cd1c903a | 2,500 | 0 |
+| 102100000, borders | cd1c903a | 1,200 | 2 |
+| 103000000 | 51cab707 | Over 1,700, and then stopped | 6 |
+| 103100000, borders | 51cab707 | Over 180, and then stopped | 3 |
 
 | seed | what failed | cause |
 | --- | --- | --- |
@@ -65,11 +76,19 @@ Another 1,000 from 99100000 were played at 1375a13b, with takers. Seed 99100106 
 | 99001680 | A gap stayed pending after its expiry | [Fixed](bugs/gap_pending_behind_undated_text.md). A sender whose clock was in doubt gave no date, so nothing told of a blackout |
 | 99001985 | All settled only after 30 hours | Only late, and open. [Its one link is full](late-seeds.md#a-link-that-is-open-for-15-seconds), and carries a third of its rate |
 | 101000941, from a later run | A text was reported expired within its lifetime | Fixed: [its device's and its gateway's clocks went back together](clocks-only-label.md#two-clocks-that-go-back-together) |
+| 103000534, 103001116 and four more | A message stood in a wrong place, with a false sign of a restore | Fixed. [A fix for forks had caused it](bugs/replaced_check_ins_hide_fork.md#runs-that-overlap) |
+| 103001097 | A message that could have arrived was never shown | **Open**, and not traced. 41d5d0da fails too |
+| 103100184, with borders | A saved message was never shown | **Open**, and not traced. cd1c903a fails too |
+| 103100080, with borders | All settled only after 37 hours | Open, and not traced |
+
+### The main job
+
+At 51cab707, `harbor demo` passed, and the whole reference `storm`, seed 10411, kept every promise on 750 real processes, with nothing unshown or unconfirmed. The machine was busy with builds and fault seeds, so "saved" took 1.9 s at p99, and emergencies by radio 4.5 s.
 
 ### Upgrades
 
 A black-box check upgraded five real nodes and their apps from each of the four earlier releases, with mail waiting everywhere. At 1375a13b no message was missing, doubled or out of order, but an emergency with no recipient was no longer in its sender's conversation, nor `plan` in the help. [Both are mended](calls-at-gateways.md#an-emergency-text-to-the-desks). From 0.1.0 it also misses three older changes, which the changelog lists.
-It has since been run eight times from 0.4.0, on a busy machine, and passed once. The other seven failed only because the node with no links warned of an emergency that can't leave. By reading, that is a copy from the stick which has turned 30 s old before the check looks. 0.4.0 logs the same warning, though its one run against itself passed.
+It has since been run eight times from 0.4.0, on a busy machine, and passed once. The other seven failed only because the node with no links warned of an emergency that can't leave. By reading, that is a copy from the stick which has turned 30 s old before the check looks. 0.4.0 logs the same warning, though its one run against itself passed. A ninth run, at a97193aa, passed.
 
 `storm` was not timed on real processes in turn with 0.4.0 on the last build.
 

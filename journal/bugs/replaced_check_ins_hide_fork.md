@@ -43,3 +43,8 @@ That test has one run in a message, directly before it. We then played 20,000 ra
 | A message's runs are entered as one chain. A gap goes if its last message is known elsewhere | 1 | 0 |
 
 In the last, seed 13,230, a gap that three lives shared was rightly left alone, and the word about it was not kept. It is later shown for a replaced check-in that did not come, which is true but needless.
+
+## Runs that overlap
+
+Entering a message's runs as one chain supposed that each lies above the one before. But a sender tells of each replacement until it is confirmed, so one message can name both numbers 2 to 3 and number 2. The second was sought above the first, was not found, and got a new gap and a divider. That took no restore at all: four quick check-ins behind a slow file were enough.
+The exhaustive test missed it, as its messages have one run each. Six of about 2,000 fault seeds showed it. The search for a run now starts no higher than the line that is known to have its end, and `overlapping_runs_of_replaced_check_ins_are_no_sign_of_a_restore` plays two of the shrunk trials.
