@@ -8,7 +8,8 @@
 | --- | --- | --- | --- | --- |
 | [Saved texts that are lost with their gateways](mirror.md) | 6,200 | 0 | 0 | Holds |
 | The mirror's airtime, measured in `storm-third` | | 0.5% | 1% | Holds |
-| "Saved" on real processes, p99 | 4 ms | 38 to 40 ms | 50 ms | Holds |
+| "Saved" on real processes, p99 | 4 ms | 39 to 43 ms | 50 ms | Holds |
+| [Emergencies on real processes](#storm-on-750-real-processes), the mean p99 | 3.70 | 3.94 | 3.5 | Missed by 13% |
 | [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.9, 16, 34 | 3, 30, 45 | Holds, also if none is taken |
 | Desks that show each call | | 1.13 | 1.25 | Holds |
 | [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
@@ -90,7 +91,47 @@ At 51cab707, `harbor demo` passed, and the whole reference `storm`, seed 10411, 
 A black-box check upgraded five real nodes and their apps from each of the four earlier releases, with mail waiting everywhere. At 1375a13b no message was missing, doubled or out of order, but an emergency with no recipient was no longer in its sender's conversation, nor `plan` in the help. [Both are mended](calls-at-gateways.md#an-emergency-text-to-the-desks). From 0.1.0 it also misses three older changes, which the changelog lists.
 It has since been run eight times from 0.4.0, on a busy machine, and passed once. The other seven failed only because the node with no links warned of an emergency that can't leave. By reading, that is a copy from the stick which has turned 30 s old before the check looks. 0.4.0 logs the same warning, though its one run against itself passed. A ninth run, at a97193aa, passed.
 
-`storm` was not timed on real processes in turn with 0.4.0 on the last build.
+### `storm` on 750 real processes
+
+**Every promise held in all six runs, but 0.5.0 refused four times as many messages as 0.4.0, and took 9% more airtime and 28% more CPU time.**
+
+Release builds of 0.4.0 and of a8faa919 took turns on an idle 32-core AMD EPYC virtual machine, with a fresh `out` and no warm-up. Each played the reference `storm` on three fresh seeds, [cut at second 190](mirror.md#on-750-real-processes), and the reference checker judged it.
+Six later commits changed the code, up to a6d1fe10, and some of them change what goes on the air. They were not timed here.
+
+    harbor run in --out out --modem sx1262
+
+| figure | 0.4.0, seed 10421 | 10422 | 10423 | a8faa919, seed 10421 | 10422 | 10423 |
+| --- | --- | --- | --- | --- | --- | --- |
+| "Saved", p50, ms | 2 | 2 | 2 | 15 | 15 | 15 |
+| p99 | 4 | 4 | 4 | 43 | 43 | 39 |
+| Emergencies by radio, p50, s | 0.881 | 0.876 | 0.853 | 0.931 | 0.904 | 0.915 |
+| p99 | 4.015 | 3.593 | 3.487 | 3.882 | 3.906 | 4.025 |
+| The slowest | 7.413 | 4.666 | 5.213 | 5.674 | 6.412 | 6.003 |
+| Messages that need no radio, until shown, p99, ms | 34 | 33 | 35 | 41 | 35 | 76 |
+| Refused, of about 242,000 | 225 | 211 | 219 | 854 | 850 | 895 |
+| Airtime, s | 1,793 | 1,780 | 1,775 | 1,970 | 1,943 | 1,937 |
+| The largest node's memory, MB | 24.1 | 24.4 | 25.0 | 27.6 | 28.9 | 29.2 |
+| CPU time with the apps, emulator and checker, s | 1,401 | 1,351 | 1,375 | 1,761 | 1,806 | 1,715 |
+| Time that the virtual CPUs waited for their host, s | 9 | 6 | 8 | 12 | 76 | 53 |
+
+Emergencies' p50 is higher on every seed, and their p99 on two of three. Both builds miss the mean p99 of 3.5 s on these seeds. The host made a8faa919's last two runs wait longer, which may have added to their waits.
+Every refusal was for overload, and none was of an emergency or of a message that needs no radio. We did not trace why there are more.
+
+### Lost gateways
+
+These are simulated runs (`harbor sim IN --out OUT --modem sx1262`) of the reference stories on fresh seeds. 0.4.0 played only the first seed. The reference checker found that every promise held in all eight, but it counts texts that were never shown apart from that verdict.
+
+| story | figure | 0.4.0, seed 10401 | ac437748, seed 10401 | 10402 | 10403 |
+| --- | --- | --- | --- | --- | --- |
+| `lost-gateways` | Saved and never shown | 6,228 | 0 | 0 | 0 |
+| | Refused, of about 66,000 | 30 | 210 | 203 | 216 |
+| | Airtime, s | 20,785 | 20,566 | 21,321 | 21,795 |
+| `lost-gateways-later` | Saved and never shown | 1,285 | 0 | 0 | 0 |
+| | Refused | 34 | 211 | 203 | 218 |
+| | Airtime, s | 23,305 | 19,980 | 20,532 | 21,227 |
+| Both | "Saved", p99, ms | 12 | 39 | 40 | 42 |
+
+The further refusals were not traced here either.
 
 ## 0.3.0 against 0.2.0
 
