@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -18,7 +18,7 @@ export function scratchFolder() {
 
 /** @param {Record<string, string>} settings Of libfaketime, for the programs that this test starts from now on */
 export function fakeClocks(settings) {
-  const LD_PRELOAD = String(execFileSync("faketime", ["-m", "-f", "+0", "printenv", "LD_PRELOAD"])).trim();
+  const LD_PRELOAD = faketimeLibrary();
   Object.assign(process.env, { LD_PRELOAD, ...settings });
 }
 
@@ -76,4 +76,15 @@ export class Programs {
 /** @param {import("node:child_process").ChildProcess} child */
 export async function stop(child) {
   if (child.kill()) await once(child, "exit");
+}
+
+/**
+ * The `faketime` command would name it, but fails if a killed process of the same id has left its semaphore.
+ * @returns {string}
+ */
+function faketimeLibrary() {
+  const paths = readdirSync("/usr/lib").map((folder) => `/usr/lib/${folder}/faketime/libfaketimeMT.so.1`);
+  const found = paths.find((path) => existsSync(path));
+  if (!found) throw new Error("This test needs Debian's faketime.");
+  return found;
 }
