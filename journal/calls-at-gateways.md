@@ -70,6 +70,18 @@ Seeds 8611 to 8616 gave means of 5.2, 21, 41 and 1.39 at 1375a13b. In two of the
 
 The whole difference is seed 8633, whose callers had waited 166 and 50 s. The twin's fix changed next to nothing on these seeds. Changes to other parts that landed just before e806519e are not in these runs.
 
+Six more fresh seeds were then played whole at a6d1fe10, which has those changes.
+
+| seed | a call of the burst is shown | a later one | the caller knows | desks |
+| --- | --- | --- | --- | --- |
+| 10501 | 3.96, 3.23 | 40, 7 | 43, 42 | 1.13, 1.17 |
+| 10502 | 3.25, 2.55 | 6, 6 | 26, 24 | 1.08, 1.12 |
+| 10503 | 2.60, 2.34 | 12, 9 | 38, 37 | 1.11, 1.16 |
+| 10504 | 2.81, 2.73 | 12, 13 | 43, 42 | 1.13, 1.16 |
+| 10505 | 2.57, 2.49 | 7, 4 | 27, 21 | 1.10, 1.14 |
+| 10506 | 3.29, 2.50 | 29, 26 | 36, 28 | 1.15, 1.18 |
+| **Mean** | 3.08, 2.64 | 18, 11 | 36, 33 | 1.12, 1.15 |
+
 ## A desk whose channel is full
 
 With 1,000 nodes and `--satellites 0.1`, the slowest callers waited about four minutes for their answers. That story has 100,000 residents for eight desks, so the busiest get about 200 calls in the burst, most by radio. We estimate that those alone fill nine tenths of a desk's channel, waits for turns included.

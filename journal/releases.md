@@ -60,6 +60,7 @@ These later runs had every kind of fault, and borders where it says so.
 | 102100000, borders | cd1c903a | 1,200 | 2 |
 | 103000000 | 51cab707 | Over 1,700, and then stopped | 6 |
 | 103100000, borders | 51cab707 | Over 180, and then stopped | 3 |
+| 104000000 | a6d1fe10 | 2,500 | 1 |
 
 | seed | what failed | cause |
 | --- | --- | --- |
@@ -81,6 +82,7 @@ These later runs had every kind of fault, and borders where it says so.
 | 103001097 | A message that could have arrived was never shown | **Open**, and not traced. 41d5d0da fails too |
 | 103100184, with borders | A saved message was never shown | **Open**, and not traced. cd1c903a fails too |
 | 103100080, with borders | All settled only after 37 hours | Open, and not traced |
+| 104001930 | A gap stayed pending after its expiry | **Open**, and not traced. Its message lives for one second, and a replaced check-in follows it. 41d5d0da passes |
 
 ### The main job
 

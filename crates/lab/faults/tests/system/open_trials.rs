@@ -25,3 +25,9 @@ fn known_issue_a_trial_with_borders_settles_within_a_day() {
 fn known_issue_a_text_arrives_within_a_calm_day() {
     play_open("99001985");
 }
+
+#[test]
+#[should_panic(expected = "left pending for too long")]
+fn known_issue_a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry() {
+    play_open("104001930");
+}
