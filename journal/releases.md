@@ -10,8 +10,8 @@
 | The mirror's airtime, measured in `storm-third` | | 0.5% | 1% | Holds |
 | "Saved" on real processes, p99 | 4 ms | 39 to 43 ms | 50 ms | Holds |
 | [Emergencies on real processes](#storm-on-750-real-processes), the mean p99 | 3.70 | 3.94 | 3.5 | Missed by 13% |
-| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 2.9, 16, 34 | 3, 30, 45 | Holds, also if none is taken |
-| Desks that show each call | | 1.13 | 1.25 | Holds |
+| [Calls](calls-at-gateways.md): shown, later ones shown, and the caller knows, p99 | The last about 240 | 3.08, 18, 36 | 3, 30, 45 | The first misses by 3% on the last build. Six other seeds gave 2.9 a little earlier. All hold if no call is taken |
+| Desks that show each call | | 1.12 | 1.25 | Holds |
 | [`shelter`](real-storm.md): emergencies' p99 and slowest | 4,387, 9,008 | 3.0, 4.5 | 10, 60 | Holds |
 | `shelter`: later texts | 37,723 | 5,558 | 4,500 | Missed by 24%, on one seed |
 | `wiped-homes`: the slowest emergency | 5,766 | 1.7 | 10 | Holds |
