@@ -42,7 +42,7 @@ use serde_json::Value;
 use crate::api::{Cause, Problem};
 
 /// Each leads to the next version, and the first from an empty database. A released one never changes.
-const MIGRATIONS: [&str; 7] = [
+const MIGRATIONS: [&str; 8] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
@@ -50,6 +50,7 @@ const MIGRATIONS: [&str; 7] = [
     include_str!("migrations/5.sql"),
     include_str!("migrations/6.sql"),
     include_str!("migrations/7.sql"),
+    include_str!("migrations/8.sql"),
 ];
 /// A node drops its copy on our word, so every commit is synced. Old keys and erased messages are
 /// overwritten, and the journal that held them is emptied at once, which a write-ahead log would not be.
