@@ -15,7 +15,7 @@ county("bay", "quay", 0), county("hill", "depot", 1), county("moor", "mill", 2)
     treaty("bay", "hill"),
 )
 CONTROL and treaty("bay", "moor")
-homes = dict(ana=("quay", "bay"), ben=("depot", "hill"), cai=("mill", "moor"))
+homes = {"ana": ("quay", "bay"), "ben": ("depot", "hill"), "cai": ("mill", "moor")}
 cards = {who: resident(who, *home) for who, home in homes.items()}
 for i, (who, (name, of)) in enumerate(homes.items()):
     start_node(name, i, 60, of), page(who, i)

@@ -12,7 +12,7 @@ from rig import CONTROL, finish, harbor, until
 
 NAMES, DESKS, REPLY = ["town", "isle"], ["maria", "ivan"], "A boat is coming"
 islands(site("town", 0), site("isle", 1, x_km=50))
-for name, home in zip(DESKS, NAMES):
+for name, home in zip(DESKS, NAMES, strict=False):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
 sign("--allow-unreachable")
 take_plan(*DESKS), resident("ana", "isle")

@@ -9,7 +9,7 @@ from counties_rig import Reach, Wifi, operator, run, start, texts, treat
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, until
 
-NODES = dict(bay="quay", hill="depot", moor="mill", dale="ford")
+NODES = {"bay": "quay", "hill": "depot", "moor": "mill", "dale": "ford"}
 
 for i, (of, name) in enumerate(NODES.items()):
     region(gateway(name, i), name=of)

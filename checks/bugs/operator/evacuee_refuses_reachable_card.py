@@ -7,7 +7,7 @@ from counties_rig import Wifi, operator, run, start, take_plan, treat
 from regions import gateway, region
 from rig import CONTROL, finish
 
-COUNTIES = dict(bay="quay", hill="depot", moor="mill")
+COUNTIES = {"bay": "quay", "hill": "depot", "moor": "mill"}
 
 for i, (of, name) in enumerate(COUNTIES.items()):
     region(gateway(name, i), name=of)

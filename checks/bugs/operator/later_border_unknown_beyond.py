@@ -10,7 +10,7 @@ from counties_rig import Wifi, run, start, texts, treat
 from regions import gateway, region
 from rig import CONTROL, finish, until
 
-NODES = dict(bay="quay", hill="depot", moor="mill", dale="ford")
+NODES = {"bay": "quay", "hill": "depot", "moor": "mill", "dale": "ford"}
 COUNTIES = list(NODES)
 
 for i, of in enumerate(COUNTIES):

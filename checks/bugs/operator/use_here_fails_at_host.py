@@ -26,7 +26,12 @@ assert until(lambda: status("ana")["network"]["pace"] == "displaced", 60)
 stop(borrowed)
 app("ana", "use-here")
 assert send("ben", "ana", "The house is dry", "saved")
-has_it = lambda: "The house is dry" in texts("ana", "ben")
+
+
+def has_it():
+    return "The house is dry" in texts("ana", "ben")
+
+
 if not until(has_it, 60):
     stop(own), run("ana")
 finish(

@@ -38,6 +38,7 @@ def ask(who, do, **fields):
             if "status" not in line:
                 assert "answer" in line, line
                 return line["answer"]
+    return None
 
 
 def publish_by(who):

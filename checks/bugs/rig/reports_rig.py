@@ -94,7 +94,7 @@ def blake3(data):
         for i in range(8):
             a, b, c, d = (4 * row + (i + row * (i // 4)) % 4 for row in range(4))
             for word, turns in [(m[2 * i], (16, 12)), (m[2 * i + 1], (8, 7))]:
-                for (x, y, z, more), turn in zip([(a, b, d, word), (c, d, b, 0)], turns):
+                for (x, y, z, more), turn in zip([(a, b, d, word), (c, d, b, 0)], turns, strict=False):
                     v[x] = (v[x] + v[y] + more) % 2**32
                     v[z] = ((v[z] ^ v[x]) * (2**32 + 1) >> turn) % 2**32
         m = [m[i] for i in [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8]]
