@@ -5,7 +5,7 @@ use harbor_region::NodeId;
 use harbor_routing::{Journey, Router};
 use harbor_store::{Disk, Key};
 
-use crate::custody::Custody;
+use crate::custody::{Custody, Rank, is_file};
 use crate::mirror::ties::Ties;
 use crate::status::Tally;
 use crate::upkeep::Changes;
@@ -25,8 +25,7 @@ pub struct Context<'a, D> {
 impl<D: Disk> Context<'_, D> {
     /// Takes custody of a bundle that is not kept for repair here, unless there is no room.
     pub fn take_in(&mut self, bundle: Bundle) -> Option<Key> {
-        let sealed_bytes = bundle.envelope.sealed.len() as u32;
-        let journey = Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes };
+        let journey = journey_of(&bundle);
         self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
             let to = bundle.envelope.to;
             if self.can_leave(to, journey) {
@@ -37,6 +36,26 @@ impl<D: Disk> Context<'_, D> {
             }
             self.may_wait_for_air(to, journey).then(|| self.custody.take_in_to_wait(self.now, bundle))?
         })
+    }
+
+    /// Takes custody in place of a node that has fallen silent, unless there is no room.
+    pub fn take_over(&mut self, bundle: Bundle, rank: Rank) -> Option<Key> {
+        let journey = journey_of(&bundle);
+        // Files use the reserve one at a time, so one that stayed in it would keep all others out.
+        let key = match is_file(journey.sealed_bytes.into()) && !self.can_leave(bundle.envelope.to, journey) {
+            true => self.custody.take_over_to_wait(self.now, bundle.clone(), rank),
+            false => self.custody.take_over(self.now, bundle.clone(), rank),
+        };
+        key.is_none().then(|| self.show_unstored(bundle));
+        key
+    }
+
+    /// For a bundle that has found no room. Whoever has it must keep it and try again, but a recipient who is attached
+    /// here need not wait for that.
+    pub fn show_unstored(&mut self, bundle: Bundle) {
+        if self.directory.is_attended(bundle.envelope.to) {
+            self.changes.unstored.push(bundle);
+        }
     }
 
     /// No radio takes a text at once. But routes don't know of a store that absent people's mail has filled, and that must
@@ -102,5 +121,13 @@ impl<D: Disk> Context<'_, D> {
             at != self.me && !self.custody.is_within_share_of(to, at, sealed_bytes.into())
         };
         claimants.peek().is_some() && claimants.all(is_full)
+    }
+}
+
+fn journey_of(bundle: &Bundle) -> Journey {
+    Journey {
+        target: bundle.route.target,
+        lane: bundle.lane(),
+        sealed_bytes: bundle.envelope.sealed.len() as u32,
     }
 }

@@ -153,7 +153,7 @@ impl<D: Disk> Node<D> {
         let is_taken = self.custody.take_in_for_good(now, bundle.clone()).is_some();
         if !is_taken {
             let cx = context!(self, now);
-            self.apps.preview(cx, &bundle);
+            cx.show_unstored(bundle);
         }
         is_taken
     }
@@ -195,12 +195,12 @@ impl<D: Disk> Node<D> {
     pub fn handle_graph(&mut self, now: Instant, graph: Arc<Graph>, replaced: &[CarrierId]) {
         self.apps.set_plan(graph.plan());
         self.custody.set_quota(graph.plan().region.node(self.id).storage_bytes);
+        self.transit.begin_anew(self.id, self.router.graph(), &graph);
         self.router = Router::new(now, graph, self.id, self.rng.random());
         self.router.handle_earlier_life(now);
         if let Some((read_at, reading)) = self.plan_time {
             self.handle_plan_time(now, reading + (now - read_at));
         }
-        self.transit = Transit::default();
         self.sweep.recall_handovers();
         self.ties.forget_routes();
         self.apps.turn_away_those_with_no_treaty(context!(self, now));

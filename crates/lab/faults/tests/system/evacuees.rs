@@ -241,3 +241,16 @@ fn texts_soon_find_a_crowd_abroad_whose_county_has_revoked_a_node() {
 fn texts_soon_find_a_crowd_abroad_whose_home_is_gone_after_a_revocation() {
     texts_find_a_crowd_within_an_hour(true, true);
 }
+
+/// His first shelter is dark for two days, and comes back with his older note. Only radio reaches his second.
+#[test]
+fn an_older_note_does_not_undo_a_move_that_was_told_by_radio() {
+    let mut story = Story::new([0, 0], &[(0, 1, WIFI)], &[&[0, 2]]);
+    story.go(20, BOB, 1);
+    story.outage(1, [30, 51 * HOUR_S]);
+    story.go(40, BOB, 2);
+    story.at(600, Action::Move { resident: BOB, node: None });
+    story.go(51 * HOUR_S + 60, BOB, 2);
+    story.send(51 * HOUR_S + 90, [ANN, BOB], 100);
+    story.settles_by(51 * HOUR_S + 600);
+}

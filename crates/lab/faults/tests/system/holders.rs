@@ -121,3 +121,17 @@ fn a_shelter_with_a_backlog_tells_of_its_visitors_again_only_after_a_loss() {
     let [idle, busy, stormy] = [batches(0, false), batches(200, false), batches(200, true)];
     assert!(busy < idle && busy < stormy, "{idle}, {busy} and {stormy}");
 }
+
+#[test]
+fn shadows_outlast_a_new_plan() {
+    let sent = [1, 2].map(|relay| {
+        let mut story = two_relays();
+        story.at(22, Action::Move { resident: ANN, node: None });
+        story.at(380, Action::Publish { from: CY, revoke: Vec::new() });
+        story.at(400, Action::Kill(vec![NodeId(relay)]));
+        let outcome = story.play(HOUR_S, &["unshown=0"]);
+        assert!(overtakers(&outcome) <= 15, "{} passed them", overtakers(&outcome));
+        count(&outcome, "sent_for_relay")
+    });
+    assert!(sent[0] + sent[1] > 0, "{sent:?}");
+}

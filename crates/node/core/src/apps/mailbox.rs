@@ -34,7 +34,7 @@ impl Apps {
     pub fn receive<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
         let claimants = claimants_of(cx, key, entry);
         let (keeper, stage) = (keeper(cx, entry), entry.course.stage);
-        let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted);
+        let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted) || can_go_again(cx, key, entry);
         let is_staying = claimants.iter().any(|claimant| claimant.at == cx.me);
         if keeper == cx.me && (is_for_keeper || is_staying && claimants.len() == 1) {
             cx.custody.set_place(key, Place::Mailbox);
@@ -67,16 +67,27 @@ impl Apps {
             let back_for = Duration::from_secs(Due::at(cx.now).0.abs_diff(outage.at.0).into());
             until = until.min(second + back_for.max(NEWS_SPREADS));
         }
+        // The same holds for its recipient's last move.
+        if let Some(heard_of) =
+            claimants.iter().filter_map(|it| Some(cx.directory.get(it.id)?.heard_of)).max()
+            && is_astray(cx, key, entry)
+            && !is_spare(entry)
+        {
+            until = until.min(second + (cx.now - heard_of).max(NEWS_SPREADS));
+        }
         cx.custody.set_place(key, Place::Visiting(until));
         cx.custody.note_wait(key, entry);
         cx.custody.review_at(until);
         self.host(cx, key, entry, &claimants);
     }
 
-    /// For a bundle that is visiting.
+    /// For a bundle that is visiting. Its term is no reason for a recipient within reach to wait.
     fn host<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, claimants: &[Claimant]) {
         claimants.iter().filter_map(|claimant| claimant.app).for_each(|app| self.offer(app, key, entry.lane));
         self.searches.widen(cx, key, entry, false);
+        if is_astray(cx, key, entry) {
+            detours::serve_those_near(cx, key, entry);
+        }
     }
 
     /// The sweep's look at a bundle that waits here for its recipient, at their keeper or elsewhere.
@@ -94,10 +105,11 @@ impl Apps {
             Place::Visiting(until) => {
                 cx.custody.review_at(until);
                 until <= cx.custody.clock.second(cx.now)
-                    || has_news && (is_elsewhere(cx, key, entry) || has_left_unserved(cx, key, entry))
-                    || has_new_routes && entry.course.stage == Stage::Open && {
+                    || has_news && is_astray(cx, key, entry)
+                    || has_new_routes && {
                         let keeper = keeper(cx, entry);
-                        cx.routes.reaches(keeper)
+                        entry.course.stage == Stage::Open && cx.routes.reaches(keeper)
+                            || keeper == cx.me && can_go_again(cx, key, entry)
                     }
             }
             _ if has_news || has_new_routes => keeper(cx, entry) != cx.me,
@@ -111,7 +123,7 @@ impl Apps {
             let keeper = keeper(cx, entry);
             cx.custody.send_on(key, Course::to(keeper, Stage::Open));
         } else if entry.place != Place::Mailbox {
-            has_news.then(|| self.host(cx, key, entry, &claimants));
+            (has_news || has_new_routes).then(|| self.host(cx, key, entry, &claimants));
         } else if has_news || claimants.iter().any(|claimant| claimant.at != cx.me) {
             self.forward(cx, key, entry, &claimants);
         }
@@ -217,6 +229,18 @@ fn claimants_of<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Vec<Cl
 
 fn is_call<D: Disk>(cx: &mut Context<D>, key: Key) -> bool {
     cx.custody.bundle(cx.now, key).is_some_and(|it| Call::of(&it.envelope).is_some())
+}
+
+/// Whether mail that has been forwarded once, and has come back to a keeper, can be forwarded again at once. A node on an
+/// IP path to its recipient will not turn it back.
+fn can_go_again<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    entry.course.stage == Stage::Forwarded
+        && claimants_of(cx, key, entry).iter().any(|it| it.at != cx.me && cx.routes.reaches(it.at))
+}
+
+/// Whether it waits here for someone who is not staying here.
+fn is_astray<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    is_elsewhere(cx, key, entry) || has_left_unserved(cx, key, entry)
 }
 
 /// A spare waits for one who has yet to be heard of.

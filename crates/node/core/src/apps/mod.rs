@@ -200,6 +200,7 @@ impl Apps {
         self.trim_aside(cx);
         self.foreseen.review(cx);
         self.deliver(cx);
+        std::mem::take(&mut cx.changes.unstored).iter().for_each(|bundle| self.preview(cx, bundle));
         self.review_calls(cx);
         self.review_desks(cx);
     }

@@ -53,6 +53,11 @@ impl<D: Disk> Custody<D> {
         self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, true))
     }
 
+    /// The same, but never in the reserve.
+    pub fn take_over_to_wait(&mut self, now: Instant, bundle: Bundle, rank: super::Rank) -> Option<Key> {
+        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, false))
+    }
+
     /// The same for a record that this node once had, whose sender's share has been paid.
     pub fn take_back(&mut self, record: &super::Record) -> Option<Key> {
         let (kind, bytes) = (record.bundle.envelope.kind, record.bundle.envelope.sealed.len() as u64);

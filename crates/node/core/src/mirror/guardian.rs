@@ -253,7 +253,7 @@ fn send_on<D: Disk>(
         }
         (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
             let (rank, had_arrived) = (record.rank(), record.bundle.route.target == ward);
-            let Some(key) = cx.custody.take_over(cx.now, record.bundle, rank) else {
+            let Some(key) = cx.take_over(record.bundle, rank) else {
                 return Outcome::NotYet;
             };
             if had_arrived && rank == Rank::Third {

@@ -136,7 +136,7 @@ impl Transit {
                     cx.custody.send_kept_copy(&bundle, |held| self.refusals.is_refused(held));
                 }
                 peer.inspect(|&peer| self.standoffs.note_refusal(now, peer, sealed_bytes));
-                apps.preview(cx, &bundle);
+                cx.show_unstored(bundle);
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
 use harbor_region::NodeId;
-use harbor_routing::{Graph, PortId};
+use harbor_routing::{Graph, Hop, PortId};
 use harbor_store::Key;
 
 use crate::context::Context;
@@ -140,6 +140,19 @@ impl Manifests {
     ) {
         self.accounts.entry(port).or_default().held.push(Held { key, text, from, since: now, listings: 0 });
         self.next_review.get_or_insert(now + REVIEW_EVERY);
+    }
+
+    /// `find` gives a new plan's hop for an old port and neighbour.
+    pub fn renumbered(self, find: impl Fn(PortId, NodeId) -> Option<Hop>) -> Self {
+        let mut accounts = BTreeMap::<_, Account>::new();
+        for (port, account) in self.accounts {
+            for held in account.held {
+                if let Some(hop) = find(port, held.from) {
+                    accounts.entry(hop.from).or_default().held.push(held);
+                }
+            }
+        }
+        Self { accounts, revision: self.revision + 1, ..self }
     }
 
     /// Each text that is held, with the neighbour that has its shadow.

@@ -24,8 +24,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Budget, Instant};
-use harbor_carrier::{Carrier, ContactState, Due, Event, Ticket};
-use harbor_routing::{CONTROL_TOPIC, CarrierId, DATAGRAM_TOPIC, Hop, Journey};
+use harbor_carrier::{Carrier, Contact, ContactState, Due, Event, Ticket};
+use harbor_region::NodeId;
+use harbor_routing::{CONTROL_TOPIC, CarrierId, DATAGRAM_TOPIC, Graph, Hop, Journey, PortId};
 use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -86,6 +87,19 @@ pub struct Transit {
 }
 
 impl Transit {
+    /// For a new plan, which voids every handover under way. What has been handed over still lies where it did.
+    pub fn begin_anew(&mut self, me: NodeId, old: &Graph, new: &Graph) {
+        // Channels may have been renamed and renumbered, so a hop is known again by the node at its end.
+        let find = |port: PortId, peer: NodeId| {
+            let radios = new.ports_of(me).iter().filter(|&&it| new.is_metered(it)).map(|&it| new.owner(it));
+            let hops =
+                radios.filter_map(|(carrier, segment)| new.hop(me, carrier, Contact { segment, peer }));
+            hops.min_by_key(|hop| new.segment(hop.from).name != old.segment(port).name)
+        };
+        let Self { shadows, manifests, .. } = std::mem::take(self);
+        (self.shadows, self.manifests) = (shadows.renumbered(old, find), manifests.renumbered(find));
+    }
+
     /// Gives the router and then each carrier its turn.
     pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) {
         let (now, graph) = (cx.now, cx.routes.graph().clone());

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use harbor_bundle::{Bundle, Deferral, Instant, Lane, Standing};
 use harbor_carrier::ContactState;
 use harbor_region::NodeId;
-use harbor_routing::Hop;
+use harbor_routing::{Graph, Hop, PortId};
 use harbor_store::{Disk, Key};
 
 use super::hurry::dead_neighbours;
@@ -49,7 +49,7 @@ pub struct Shadows {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Way {
     Handed(Hop),
-    WrittenAt(NodeId),
+    LeftAt(NodeId),
 }
 
 struct Neighbour {
@@ -95,7 +95,7 @@ impl Shadows {
             // Only its app knows its age, which therefore earns it no earlier turn.
             bundle.route.deferral = Deferral::of(bundle.age + entry.deferral.duration());
             bundle.route.standing = Standing::Fresh;
-            self.add(cx.now, Way::WrittenAt(origin), &entry, bundle);
+            self.add(cx.now, Way::LeftAt(origin), &entry, bundle);
         }
     }
 
@@ -122,6 +122,21 @@ impl Shadows {
         };
         self.neighbours.entry(way).or_insert_with(new).shadows.push(shadow);
         self.next_review.get_or_insert(now + REVIEW_EVERY);
+    }
+
+    /// `find` gives a new plan's hop for an old port and neighbour. With none, no manifest will come.
+    pub fn renumbered(self, old: &Graph, find: impl Fn(PortId, NodeId) -> Option<Hop>) -> Self {
+        let mut neighbours = BTreeMap::<_, Neighbour>::new();
+        for (mut way, mut neighbour) in self.neighbours {
+            if let Way::Handed(hop) = way {
+                let peer = old.contact(hop).peer;
+                way = find(hop.from, peer).map_or(Way::LeftAt(peer), Way::Handed);
+            }
+            neighbour.is_down &= matches!(way, Way::Handed(_));
+            neighbour.shadows.extend(neighbours.remove(&way).into_iter().flat_map(|it| it.shadows));
+            neighbours.insert(way, neighbour);
+        }
+        Self { neighbours, ..self }
     }
 
     pub fn note_heard(&mut self, now: Instant, hop: Hop) {
@@ -163,7 +178,7 @@ impl Shadows {
         self.neighbours.retain(|&way, it| {
             let (node, hop) = match way {
                 Way::Handed(hop) => (cx.routes.graph().contact(hop).peer, Some(hop)),
-                Way::WrittenAt(node) => (node, None),
+                Way::LeftAt(node) => (node, None),
             };
             it.shadows.retain(|shadow| {
                 now - shadow.handed_at < if shadow.is_listed { LISTED_LIFE } else { unlisted_life }
@@ -176,7 +191,7 @@ impl Shadows {
             // A modem with little duty may be silent for want of it.
             let thrift = hop.map_or(Duration::ZERO, |hop| thrift(cx.routes.graph(), hop.from));
             if it.silent_since.is_some_and(|since| now - since >= SILENCE.max(thrift / 2)) {
-                it.shadows.drain(..).for_each(|shadow| send_on(cx, shadow));
+                it.shadows.retain(|shadow| !send_on(cx, shadow));
             } else if !is_silent
                 && it.next_probe.max(it.heard_at + thrift.max(first_probe)) <= now
                 && it.shadows.iter().any(is_passing)
@@ -193,15 +208,18 @@ impl Shadows {
     }
 }
 
-fn send_on<D: Disk>(cx: &mut Context<D>, Shadow { mut bundle, text, handed_at, is_own, .. }: Shadow) {
-    bundle.age += cx.now - handed_at;
-    let is_released = is_own && cx.custody.index.with_fingerprint(text).next().is_none();
-    let deferral = bundle.route.deferral;
-    if !is_released
-        && bundle.age < bundle.envelope.lifetime.duration()
-        && let Some(key) = cx.take_in(bundle)
-    {
-        cx.custody.index.update(key, |entry| entry.deferral = deferral);
-        cx.tally.count("sent_for_relay");
+/// False if there is no room for it yet.
+fn send_on<D: Disk>(cx: &mut Context<D>, shadow: &Shadow) -> bool {
+    let bundle = Bundle { age: shadow.bundle.age + (cx.now - shadow.handed_at), ..shadow.bundle.clone() };
+    let is_released = shadow.is_own && cx.custody.index.with_fingerprint(shadow.text).next().is_none();
+    if is_released || bundle.age >= bundle.envelope.lifetime.duration() {
+        return true;
     }
+    let Some(key) = cx.take_in(bundle.clone()) else {
+        cx.show_unstored(bundle);
+        return false;
+    };
+    cx.custody.index.update(key, |entry| entry.deferral = bundle.route.deferral);
+    cx.tally.count("sent_for_relay");
+    true
 }

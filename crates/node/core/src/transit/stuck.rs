@@ -9,6 +9,7 @@ use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
 use super::Transit;
+use crate::apps::is_spare;
 use crate::context::Context;
 use crate::custody::{Entry, Place, Role, Stage};
 
@@ -95,19 +96,21 @@ fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option
     match entry.place {
         Place::Parked(_) | Place::Leaving(_) => Some(entry.course.target),
         // A node that is cut off becomes the heir of every home beyond the cut, and keeps their mail as its own.
-        Place::Mailbox | Place::Visiting(_) if entry.to.home != cx.me => {
+        Place::Mailbox | Place::Visiting(_)
+            if entry.to.home != cx.me && entry.course.stage == Stage::Open =>
+        {
             let is_repair = entry.tries > 0 || entry.standing() == Standing::Repair && !entry.is_own();
-            (entry.course.stage == Stage::Open && !is_repair).then_some(entry.to.home)
+            (!is_repair).then_some(entry.to.home)
         }
         // A copy has gone on to another desk.
-        Place::Mailbox if is_call(cx, key, entry.to) => None,
-        // A home holds it for one who has moved, while there is no way to them.
-        Place::Mailbox => {
+        Place::Mailbox | Place::Visiting(_) if is_spare(entry) || is_call(cx, key, entry.to) => None,
+        // It is held for one who has moved, while there is no way to them.
+        Place::Mailbox | Place::Visiting(_) => {
             let places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
             let are_cut_off = places.iter().all(|&at| !cx.routes.has_route(cx.now, at));
             places.first().copied().filter(|_| are_cut_off)
         }
-        Place::Visiting(_) | Place::Queued | Place::Kept(_) => None,
+        Place::Queued | Place::Kept(_) => None,
     }
 }
 

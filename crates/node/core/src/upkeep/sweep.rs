@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Mailbox};
+use harbor_bundle::{Bundle, Instant, Mailbox};
 use harbor_region::NodeId;
 use harbor_routing::Router;
 use harbor_store::{Disk, Key};
@@ -39,6 +39,8 @@ pub struct Changes {
     /// Those of them that a resident has attached at or moved with.
     arrivals: FxHashSet<Mailbox>,
     pub letters: Vec<Letter>,
+    /// Bundles that have found no room in this turn, and whose recipients may be attached.
+    pub unstored: Vec<Bundle>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
     /// Those of this home's residents, for the nodes that they have visited.

@@ -13,7 +13,7 @@ use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
 use super::batches::pass_on;
-use crate::apps::{Apps, is_spare};
+use crate::apps::is_spare;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
@@ -68,9 +68,9 @@ pub fn passes_claimant<D>(cx: &Context<D>, entry: &Entry) -> bool {
         && !cx.routes.reaches(entry.course.target)
 }
 
-/// Sends a spare of a bundle that is refused or passing, once, to each claimant whom IP reaches elsewhere than at its target.
+/// Sends a spare of a bundle that is refused, passing or astray, once, to each claimant whom IP reaches elsewhere than at its target.
 /// One who is attached here is shown it even if there is no room for that.
-pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
+pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) {
     if entry.marks.has_detoured() || is_spare(entry) {
         return;
     }
@@ -87,7 +87,7 @@ pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, apps: &mut Apps, key: Key,
     if claimants.is_empty() {
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
     } else {
-        apps.preview(cx, &bundle);
+        cx.show_unstored(bundle);
     }
 }
 

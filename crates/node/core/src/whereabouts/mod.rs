@@ -114,8 +114,10 @@ impl Whereabouts {
     /// Takes note of a resident who has just proved their key here. True if they bring news of a move.
     pub fn welcome<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, attach: &Attach) -> bool {
         let (id, home, uptime) = (Sender::of(&attach.key), attach.home, cx.custody.clock.uptime(cx.now));
-        // A restart may have swallowed their note before it left.
-        let is_first_visit = cx.directory.get(id).is_none_or(|known| !known.has_attached);
+        // A restart may have swallowed their note before it left. And once this node has stopped speaking for them, its word
+        // lapses at their keeper, where an older note may replace it.
+        let is_first_visit =
+            cx.directory.get(id).is_none_or(|known| !known.has_attached || !batches::is_staying(cx, known));
         if home == cx.me && cx.directory.get(id).is_none_or(|known| known.home != home) {
             self.register.note_change(id);
         }

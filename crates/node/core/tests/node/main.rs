@@ -1,6 +1,7 @@
 //! Real nodes on plain pipes, with scripted apps, in virtual time. The radio has its own tests.
 #![allow(clippy::unwrap_used)]
 
+mod astray;
 mod calls;
 mod clock;
 mod custody;
