@@ -8,7 +8,7 @@ use harbor_routing::CarrierId;
 use harbor_tap::{Express, Precedence, Rider, Way};
 
 use super::Spread;
-use crate::air::Context;
+use crate::air::{Air, Context};
 use crate::fountain::Progress;
 use crate::link::Link;
 use crate::shelf::Rejection;
@@ -89,17 +89,23 @@ impl Rider for Spread {
     }
 
     /// The plan that revoked it may be a mistake, and the next may have no other way here. So a revoked node can
-    /// offer a plan, but can't ask for anything, or stand for another sender. It may also be a live node whose plan has
-    /// other numbers, and `from` is this node if it has none for the sender.
+    /// offer a plan, but can't ask for anything, or stand for another sender. Any other is a live node that its plan has
+    /// parted from this one, whatever the change was. `from` is this node if it has no number for the sender.
     fn handle_hearsay(&mut self, now: Instant, way: Way, from: NodeId, bytes: &[u8]) {
         self.deadline = Some(now);
+        let region = &self.graph.plan().region;
+        let is_revoked = region.node(from).revoked && !region.is_guest(from);
+        let rescue = |air: &mut Air, cx: &mut Context, serial: Option<u64>| match serial {
+            Some(serial) if !is_revoked => air.rescue(cx, serial),
+            _ => air.rescue_if_renumbered(cx, serial),
+        };
         match (Message::decode(bytes), self.airs.get_mut(&way)) {
             (Some(Message::Summary(summary)), Some((port, air))) => {
                 air.ask_for_plan(context!(self, now, *port), from, &summary);
-                air.rescue_if_renumbered(context!(self, now, *port), summary.plan);
+                rescue(air, context!(self, now, *port), summary.plan);
             }
             (Some(Message::Request { wanted: Wanted::PlanAfter(serial), .. }), Some((port, air))) => {
-                air.rescue_if_renumbered(context!(self, now, *port), Some(serial))
+                rescue(air, context!(self, now, *port), Some(serial))
             }
             (Some(Message::Symbol(symbol)), _) if !self.shelf.knows(symbol.id) => {
                 if let Progress::Whole(bulletin) = self.hearsay.add(now, symbol) {

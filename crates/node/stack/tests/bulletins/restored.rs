@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use harbor_bundle::app::Bulletin;
 use harbor_bundle::app::BulletinRequest::{PlanAfter, Publish};
-use harbor_region::{NodeId, Plan, Region, delta};
+use harbor_region::{County, CountyCode, Guest, NodeId, Plan, PublicKey, Region, Treaties, delta};
 
 use crate::net::{Net, chain, operator, plan};
 
@@ -79,5 +79,44 @@ fn a_node_that_was_off_while_its_channel_was_renumbered_gets_the_plan() {
         net.start(1);
         net.run(300);
         assert_eq!(net.serials()[..2], [2, 2], "{before:?} to {now:?}");
+    }
+}
+
+#[test]
+fn a_node_that_was_off_while_a_treaty_shared_its_channel_gets_the_plan() {
+    // The last few give members longer numbers on the air.
+    for guests in [1, 3, 20, 300] {
+        let mut region = chain(2);
+        let (first, mut net) = (plan(&region, 1), Net::new(&region));
+        net.kill(1);
+        let mut treaties = Treaties::new(CountyCode::of(&operator().id()));
+        let theirs = CountyCode::unused(&operator().id(), |code| code == treaties.code);
+        for number in 0..guests {
+            let (node, name) = (NodeId::at(region.nodes.len()), NodeId::numbered(number).in_county(theirs));
+            region
+                .nodes
+                .push(harbor_region::Node { name: format!("guest {number}"), ..region.nodes[0].clone() });
+            region.channels[0].members.push(node);
+            treaties.guests.push(Guest {
+                node,
+                name,
+                key: PublicKey(std::array::from_fn(|at| (number + 1).to_le_bytes()[at % 2])),
+            });
+        }
+        let (refuge, sketch, vouchers) = Default::default();
+        treaties.counties.push(County {
+            code: theirs,
+            name: "hill".into(),
+            founder: [9; 32],
+            refuge,
+            sketch,
+            vouchers,
+        });
+        region.treaties = Some(treaties);
+        net.ask(0, Publish(signed(&after(&first, &region, 2))));
+        net.run(48 * HOUR_S);
+        net.start(1);
+        net.run(if guests > 20 { HOUR_S } else { 600 });
+        assert_eq!(net.serials(), [2, 2], "with {guests} guests");
     }
 }
