@@ -144,6 +144,7 @@ impl Daemon {
             drop(node);
             return Self::open_on(other);
         }
+        let later = setup.catch_up([node.held_plans(), links::ask_neighbours(&setup)].concat());
         let (remnants, held) = RemnantsFile::open(spare::remnants(data));
         node.restore_remnants(uptime.now(), &held);
         let (radio_remnants, held) = RemnantsFile::open(spare::radio_remnants(data));
@@ -205,7 +206,10 @@ impl Daemon {
         daemon.worked.channels().into_iter().for_each(|channels| daemon.node.restore_channels(channels));
         daemon.handle_input(daemon.setup.signed_plan(true));
         daemon.setup.offered_plan().into_iter().for_each(|plan| daemon.handle_input(plan));
-        daemon.open_modems();
+        match later {
+            Some(setup) => daemon.take_up(setup),
+            None => daemon.open_modems(),
+        }
         harbor_system::release_freed_memory();
         Ok(daemon)
     }

@@ -16,7 +16,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) use self::courier::Courier;
+pub(crate) use self::courier::{Courier, ask_neighbours};
 use crate::event::{self, Event, Events};
 use crate::names::Names;
 use crate::problems::{Concern, Problems};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use harbor_region::{KeyFile, NodeId, OperatorId, Plan, PlanError, parts_neighbours};
 
 use crate::Config;
-use crate::data::spare;
+use crate::data::{second_plans, spare};
 use crate::setup::unknown_name;
 
 /// A signed plan, and what it opens to.
@@ -71,7 +71,11 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
         Ok(Chosen { installed: Some(running.clone()), running, fault: None, passed_on: None })
     };
     // The copy is signed, so unlike the bare serial it can't be damaged into a lie.
-    let Some(kept) = Opened::load_beside(offered.iter(), &spare::plan(&config.data), operator) else {
+    let load = |folder: PathBuf| {
+        Some((Opened::load_beside(offered.iter(), &spare::plan(&folder), operator)?, folder))
+    };
+    let copies = keeping_places(config).filter_map(load);
+    let Some((kept, folder)) = copies.min_by_key(|(it, _)| std::cmp::Reverse(it.plan.serial)) else {
         // The serials of a region that has been founded anew owe nothing to the old one's.
         let current =
             recorded(&spare::serial(&config.data)).filter(|_| !is_of_another_region(&config.data, operator));
@@ -96,7 +100,7 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
                 Err(error) => format!("plan {} is refused: {error}", offered.plan.serial),
             }
         }
-        Ok(offered) if recorded(&spare::superseded(&config.data)) == Some(offered.plan.serial) => {
+        Ok(offered) if recorded(&spare::superseded(&folder)) == Some(offered.plan.serial) => {
             return Ok(Chosen { running: kept, installed: Some(offered), fault: None, passed_on });
         }
         Ok(offered) => {
@@ -106,6 +110,11 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
     };
     let fault = Some(format!("{fault}; running on the node's own copy of plan {}", kept.plan.serial));
     Ok(Chosen { running: kept, installed: None, fault, passed_on })
+}
+
+/// The folders that may hold a [`Keepsake`].
+fn keeping_places(config: &Config) -> impl Iterator<Item = PathBuf> + use<> {
+    [config.data.clone()].into_iter().chain(second_plans::folders(config))
 }
 
 fn awaits_key(offered: &Plan, kept: &Plan, key: &KeyFile) -> bool {
@@ -122,7 +131,10 @@ impl Chosen {
     pub fn basis(&self, config: &Config, key: &KeyFile, last: Option<&Opened>) -> Option<Opened> {
         let held = || [self.installed.as_ref(), Some(&self.running)].into_iter().flatten();
         let load = |path: PathBuf| Opened::load_beside(held(), &path, &key.operator);
-        let on_disk = [spare::basis(&config.data), config.region.clone()].into_iter().filter_map(load);
+        let on_disk = keeping_places(config)
+            .map(|it| spare::basis(&it))
+            .chain([config.region.clone()])
+            .filter_map(load);
         let mut candidates = last.cloned().into_iter().chain(on_disk).chain(held().cloned());
         if let Some(serial) = config.for_plan {
             return candidates.find(|it| it.plan.serial == serial);
@@ -150,19 +162,18 @@ impl Chosen {
             return Ok(Self { fault, passed_on: Some(running.signed), ..self.clone() });
         }
         // A plan that retunes a radio must first cross it, so it is taken up as if it had been published.
-        let (old, new) = (&self.running.plan.region.channels, &running.plan.region.channels);
-        let has_modem =
-            |&me: &NodeId| !config.modem.is_empty() || !running.plan.region.node(me).site.modems.is_empty();
-        if running
-            .plan
-            .node_with(&key.keys)
-            .filter(has_modem)
-            .is_some_and(|me| parts_neighbours(me, old, new))
-        {
+        if self.would_retune(&running.plan, config, key) {
             let (installed, passed_on) = (Some(offered), Some(running.signed));
             return Ok(Self { running: self.running.clone(), installed, fault: None, passed_on });
         }
         Ok(Self { running, installed: Some(offered), fault: None, passed_on: None })
+    }
+
+    pub fn would_retune(&self, new: &Plan, config: &Config, key: &KeyFile) -> bool {
+        let has_modem =
+            |&me: &NodeId| !config.modem.is_empty() || !new.region.node(me).site.modems.is_empty();
+        let parts = |me| parts_neighbours(me, &self.running.plan.region.channels, &new.region.channels);
+        new.node_with(&key.keys).filter(has_modem).is_some_and(parts)
     }
 
     pub fn successor(&self, new: Opened) -> anyhow::Result<Opened> {
@@ -187,10 +198,12 @@ fn recorded(serial: &Path) -> Option<u64> {
     fs::read_to_string(serial).ok()?.trim().parse().ok()
 }
 
-/// What to write in the data folder so that a restart finds this plan again.
+/// What to write in the data folder, and beside the second, so that a restart finds this plan again.
 #[derive(Clone)]
 pub(crate) struct Keepsake {
     data: PathBuf,
+    /// The node's key file, unless the installed plan is this one, and so a second copy of it.
+    key: Option<PathBuf>,
     serial: u64,
     superseded: Option<u64>,
     basis: Option<Bytes>,
@@ -199,11 +212,12 @@ pub(crate) struct Keepsake {
 }
 
 impl Keepsake {
-    pub fn of(chosen: &Chosen, basis: Option<&Opened>, data: &Path, operator: OperatorId) -> Self {
+    pub fn of(chosen: &Chosen, basis: Option<&Opened>, config: &Config, operator: OperatorId) -> Self {
         let (Opened { signed, plan }, superseded) =
             (chosen.running.clone(), chosen.superseded().map(|it| it.plan.serial));
         let basis = basis.map(|it| it.signed.clone());
-        Self { data: data.into(), serial: plan.serial, superseded, basis, signed, operator }
+        let key = chosen.installed.as_ref().is_none_or(|it| it.signed != signed).then(|| config.key.clone());
+        Self { data: config.data.clone(), key, serial: plan.serial, superseded, basis, signed, operator }
     }
 
     /// A disk that has hung must hold up neither a start nor a new plan.
@@ -217,17 +231,24 @@ impl Keepsake {
         // A write that is being retried may meet that of a newer plan.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_later = |path: &Path| {
+            fs::read(path).is_ok_and(|it| it != self.signed)
+                && Plan::load(path, &self.operator).is_ok_and(|kept| kept.serial > self.serial)
+        };
+        if is_later(&spare::plan(&self.data)) {
+            return Ok(());
+        }
+        let keep = |key| second_plans::keep((&self.data, key), self.serial, |folder| self.write_in(folder));
+        let second = self.key.as_deref().map_or(Ok(()), keep);
+        self.write_in(&self.data).and(second)
+    }
+
+    fn write_in(&self, folder: &Path) -> std::io::Result<()> {
         if let Some(serial) = self.superseded {
-            spare::write(&spare::superseded(&self.data), format!("{serial}\n").as_bytes())?;
+            spare::write(&spare::superseded(folder), format!("{serial}\n").as_bytes())?;
         }
-        let path = spare::plan(&self.data);
-        if fs::read(&path).ok().as_deref() != Some(&*self.signed) {
-            if Plan::load(&path, &self.operator).is_ok_and(|kept| kept.serial > self.serial) {
-                return Ok(());
-            }
-            spare::write(&path, &self.signed)?;
-        }
-        spare::write(&spare::serial(&self.data), format!("{}\n", self.serial).as_bytes())?;
-        self.basis.iter().try_for_each(|basis| spare::write(&spare::basis(&self.data), basis))
+        spare::write(&spare::plan(folder), &self.signed)?;
+        spare::write(&spare::serial(folder), format!("{}\n", self.serial).as_bytes())?;
+        self.basis.iter().try_for_each(|basis| spare::write(&spare::basis(folder), basis))
     }
 }

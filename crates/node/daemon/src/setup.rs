@@ -3,7 +3,7 @@
 mod fitting;
 mod worked;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -92,6 +92,36 @@ impl Setup {
         Ok(new)
     }
 
+    /// The same with the newest of these plans that the node can run at once, if any is later than its own.
+    pub fn catch_up(&self, plans: Vec<Bytes>) -> Option<Self> {
+        let plans = BTreeSet::from_iter(plans).into_iter().filter(|it| *it != self.chosen.running.signed);
+        let mut plans = Vec::from_iter(plans.filter_map(|it| Opened::new(it, &self.files.key.operator).ok()));
+        plans.retain(|it| !self.chosen.would_retune(&it.plan, &self.files.config, &self.files.key));
+        plans.sort_by_key(|it| it.plan.serial);
+        plans
+            .into_iter()
+            .rev()
+            .find_map(|it| self.adopt(Adoption { signed: it.signed, fallbacks: Vec::new() }).ok())
+    }
+
+    /// Where this region's nodes at the other ends of its links take connections, as far as that is known.
+    pub fn neighbours_addresses(&self) -> BTreeSet<&String> {
+        let (region, may_use_plan) = (&self.plan.region, self.has_planned_addresses());
+        let links = (0..).map(LinkId).take(region.links.len()).filter(|link| !self.foreign.contains(link));
+        let addresses = |link| {
+            let peer =
+                self.peer(link).filter(|&peer| !region.is_guest(peer) && !region.node(peer).revoked)?;
+            let planned = region
+                .node(peer)
+                .site
+                .address
+                .as_ref()
+                .filter(|_| may_use_plan && !self.dial.contains_key(&link));
+            Some(self.dial.get(&link).into_iter().flatten().chain(planned))
+        };
+        links.filter_map(addresses).flatten().collect()
+    }
+
     fn read(path: &Path, current: Option<&Self>, held: &[Bytes]) -> anyhow::Result<Self> {
         let config = Config::load(path)?;
         let key = KeyFile::load(&config.key)?;
@@ -144,7 +174,7 @@ impl Setup {
         Ok(Self {
             dial,
             left_behind: BTreeMap::new(),
-            keepsake: Keepsake::of(&chosen, basis, &config.data, operator),
+            keepsake: Keepsake::of(&chosen, basis, &config, operator),
             foreign,
             modems,
             config,

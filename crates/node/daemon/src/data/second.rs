@@ -116,7 +116,7 @@ impl Keeper {
 }
 
 /// Of the places on a disk that take writes: the one that is in use already, or else one on another disk than the data.
-fn choose(data: &Path, outpost: &Outpost) -> Option<PathBuf> {
+pub(super) fn choose(data: &Path, outpost: &Outpost) -> Option<PathBuf> {
     let device = |path: &Path| path.ancestors().find_map(|it| fs::metadata(it).ok()).map(|it| it.dev());
     let (stems, data) = (outpost.around(data), resolve(data));
     let places = stems.iter().map(|stem| (stem.with_added_extension("second"), outpost.is_needless(stem)));

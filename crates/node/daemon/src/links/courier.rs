@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures_util::future::join_all;
 use harbor_region::delta::LARGEST_SPREAD_PLAN_BYTES;
 use harbor_region::{LinkId, NodeKeys};
@@ -20,8 +21,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Remote;
+use crate::data::spare;
 use crate::event::Event;
 use crate::names::Names;
+use crate::problems::Problems;
 use crate::setup::Setup;
 
 /// The first byte from a neighbour that has a plan to give, and wants to be asked. No TCPCL or question begins with it.
@@ -35,6 +38,10 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const REPEAT_AFTER: Duration = Duration::from_secs(600);
 /// Anyone may connect, and each may bring a plan's worth of bytes.
 const VISITS_AT_ONCE: usize = 2;
+/// A start waits so long for a neighbour's serial, and then for its plan. Emergencies wait too, and a plan that needs longer
+/// comes like any other.
+const START_PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
+const SHORT_ANSWER_BYTES: usize = 1 << 10;
 /// With room for the tags.
 const LARGEST_ANSWER_BYTES: usize = LARGEST_SPREAD_PLAN_BYTES + (64 << 10);
 
@@ -53,6 +60,39 @@ type Carried = Option<([u64; 2], Instant)>;
 pub(crate) async fn is_visit(stream: &TcpStream) -> bool {
     let mut first = [0];
     overview::is_asking(stream).await || stream.peek(&mut first).await.is_ok_and(|_| first == [ASK_ME])
+}
+
+/// Any later plans that the neighbours run. A node can't tell that its disks are old, so each start asks before it
+/// trusts anyone. It blocks, and needs nothing of the caller's runtime.
+pub(crate) fn ask_neighbours(setup: &Setup) -> Vec<Bytes> {
+    let names = Names::open(spare::addresses(&setup.config.data), Problems::default());
+    let question = async |address: &str, serial, most_bytes| {
+        ask(names.connect(address).await.ok()?, &setup.keys, serial, most_bytes).await.ok()
+    };
+    let fetch = async |address: &String| {
+        let theirs =
+            timeout(START_PATIENCE[0], question(address, u64::MAX, SHORT_ANSWER_BYTES)).await.ok()??;
+        (theirs.plan_serial > setup.plan.serial).then_some(())?;
+        timeout(START_PATIENCE[1], question(address, setup.plan.serial, LARGEST_ANSWER_BYTES))
+            .await
+            .ok()??
+            .signed_plan
+    };
+    let ask_all = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let plans = runtime.block_on(join_all(setup.neighbours_addresses().into_iter().map(&fetch)));
+        // A name's look-up may never end.
+        runtime.shutdown_background();
+        Some(plans)
+    };
+    let plans = std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, ask_all).ok()?.join().ok()?
+    });
+    plans.into_iter().flatten().flatten().collect()
+}
+
+async fn ask(stream: TcpStream, keys: &NodeKeys, serial: u64, most_bytes: usize) -> anyhow::Result<Overview> {
+    Ok(overview::ask(stream, keys, (serial, &Default::default()), most_bytes).await?.overview)
 }
 
 impl Courier {
@@ -108,7 +148,8 @@ impl Courier {
         let is_trusted = setup.peer(link).is_some_and(|peer| setup.plan.key(peer).is_some());
         for address in addresses {
             let visit = async {
-                let asked = self.ask(self.connect(address).await?, u64::MAX, 1 << 10).await?;
+                let asked =
+                    ask(self.connect(address).await?, &self.keys, u64::MAX, SHORT_ANSWER_BYTES).await?;
                 let serials = [newest, asked.plan_serial];
                 if carried.is_some_and(|(last, at)| last == serials && at.elapsed() < REPEAT_AFTER) {
                     return Ok(());
@@ -132,10 +173,6 @@ impl Courier {
         Ok(timeout(PATIENCE, self.names.connect(address)).await??)
     }
 
-    async fn ask(&self, stream: TcpStream, serial: u64, most_bytes: usize) -> anyhow::Result<Overview> {
-        Ok(overview::ask(stream, &self.keys, (serial, &Default::default()), most_bytes).await?.overview)
-    }
-
     async fn give(&self, stream: TcpStream) -> anyhow::Result<()> {
         let plan = async {
             let Setup { plan, keepsake, .. } = self.remote.ask(Event::Setup).await?;
@@ -155,7 +192,7 @@ impl Courier {
 
     async fn take(&self, stream: TcpStream) -> anyhow::Result<()> {
         let newest = self.remote.report().await?.node.bulletins.newest_plan.unwrap_or(0);
-        let answer = self.ask(stream, newest, LARGEST_ANSWER_BYTES).await?;
+        let answer = ask(stream, &self.keys, newest, LARGEST_ANSWER_BYTES).await?;
         let signed = answer.signed_plan.context("it has no newer plan")?;
         self.remote
             .0

@@ -37,7 +37,8 @@ async fn an_older_plan_is_refused_also_after_a_restart() -> anyhow::Result<()> {
     assert_eq!(restarted.plan_serial, 5);
     assert!(restarted.problems.iter().any(|problem| problem.cause.contains("serial 4")));
 
-    // Without its copy of the newer plan, a node has none that it may use.
+    // Without its copies of the newer plan, a node has none that it may use.
+    std::fs::remove_dir_all(site.folder.path().join("east.plans"))?;
     let config = site.configure("east", "")?;
     std::fs::write(&config, std::fs::read_to_string(&config)?.replace("'east'", "'other'"))?;
     std::fs::create_dir(config.with_file_name("other"))?;

@@ -266,3 +266,26 @@ async fn a_copied_plan_that_renews_the_nodes_own_key_is_held_and_no_stale_one_un
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_node_starts_on_its_neighbours_later_plan_and_keeps_it_through_a_wipe_and_a_restore()
+-> anyhow::Result<()> {
+    let (site, west_site, west, address) = east_and_west().await?;
+    let (config, data) =
+        (site.configure("east", &format!("dial.cable = '{address}'"))?, site.folder.path().join("east"));
+    west_site.sign(REGION, 2)?;
+    west.node.reload().await?;
+    let starts_on_the_later_plan = async || {
+        let report = Life::begin(&config)?.node.report().await?;
+        assert_eq!(report.plan_serial, 2);
+        assert!(report.problems.iter().all(|problem| problem.part != "plan"), "{:?}", report.problems);
+        anyhow::Ok(())
+    };
+    starts_on_the_later_plan().await?;
+    drop(west);
+    std::fs::copy(site.folder.path().join("plan"), data.join("spare/region.plan"))?;
+    std::fs::write(data.join("plan-serial"), "1\n")?;
+    starts_on_the_later_plan().await?;
+    std::fs::rename(&data, west_site.folder.path().join("gone"))?;
+    starts_on_the_later_plan().await
+}
