@@ -398,3 +398,26 @@ fn two_running_counties_carry_mail_take_in_an_evacuee_whose_county_is_gone_and_p
     office.until_said("watch bay --once", "border with hill: down")?;
     office.says(&status, "down     School - Depot (hill)")
 }
+
+#[test]
+fn a_revoked_guest_stays_out_through_a_treaty_on_an_old_file_and_a_renewal() -> Result<()> {
+    for is_signed_first in [true, false] {
+        let (office, depot) = (neighbours()?, NodeId(2));
+        office.copy("bay.toml", "old.toml")?;
+        ensure!(office.command("region revoke bay.toml").arg("Depot (hill)").output()?.status.success());
+        if is_signed_first {
+            office.run("region sign bay.toml bay")?;
+            office.copy("old.toml", "bay.toml")?;
+            office.run(BAY_SIGNS)?;
+            assert_eq!(office.plan("bay")?.peer_key(depot), None);
+        }
+        office.run("region end-treaty bay.toml bay hill")?;
+        office.says(&format!("{BAY_SIGNS} --renew"), "stays revoked")?;
+        assert_eq!(office.plan("bay")?.peer_key(depot), None);
+        office.run("region keys hill.toml hill --renew Depot")?;
+        office.run("region sign hill.toml hill")?;
+        office.run(BAY_SIGNS)?;
+        assert_eq!(office.plan("bay")?.peer_key(depot), office.plan("hill")?.key(NodeId(0)));
+    }
+    Ok(())
+}

@@ -152,6 +152,7 @@ impl Deployment {
             earlier().map(|it| it.serial).filter(|&serial| serial < plan.succession.serials().end).max();
         plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
         self.revoked.iter().for_each(|(role, key)| plan.retire(*role, key));
+        self.void_revoked_guests(&mut plan, earlier().filter(|_| !options.overrule));
         plan.follow(earlier());
         self.note_revocations(&mut plan);
         if let Some((own, latest)) = self.signed_here.as_ref().zip(self.latest.as_ref()) {

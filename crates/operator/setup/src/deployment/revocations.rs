@@ -5,10 +5,11 @@
 
 use anyhow::ensure;
 use harbor_region::input::quoted;
-use harbor_region::{NodeId, Plan, Region};
+use harbor_region::{Guest, NodeId, Plan, Region, Role};
 
 use super::Deployment;
 use super::node_keys::VOID_KEY_FILE;
+use crate::treaty::shut_out;
 
 impl Deployment {
     /// Gives the `revocation` that the region file has for each node.
@@ -37,6 +38,19 @@ impl Deployment {
             stale.join(", ")
         );
         Ok(())
+    }
+
+    /// A guest that this operator has revoked never comes back. One whose treaty has only ended may.
+    pub(super) fn void_revoked_guests<'a>(&self, next: &mut Plan, earlier: impl Iterator<Item = &'a Plan>) {
+        let is_named =
+            |guest: &&Guest| next.region.node(guest.node).revoked && self.number_of(guest.node).is_some();
+        let mut keys = Vec::from_iter(next.region.guests().iter().filter(is_named).map(|guest| guest.key));
+        for region in Vec::from_iter(earlier.map(|plan| &plan.region)).into_iter().chain([&next.region]) {
+            keys.extend(
+                self.kept_plans(region, &[]).iter().flat_map(|it| shut_out(region, &it.founder, &it.plan)),
+            );
+        }
+        keys.iter().for_each(|key| next.retire(Role::Guest, &key.0));
     }
 
     pub(super) fn note_revocations(&self, next: &mut Plan) {

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use harbor_region::input::{Names, quoted, same_word};
-use harbor_region::{Channel, County, CountyCode, Guest, Link, Node, NodeId, Plan, PublicKey, Region};
+use harbor_region::{
+    Channel, County, CountyCode, Guest, Holder, Link, Node, NodeId, OperatorId, Plan, PublicKey, Region, Role,
+};
 
 use super::Theirs;
 
@@ -78,6 +80,37 @@ pub(super) fn refresh_guests(region: &mut Region, theirs: &Theirs) {
         (node.kind, [node.x_km, node.y_km]) = (original.kind, km);
     }
     region.treaties = Some(treaties);
+}
+
+/// The keys of their guests that this region has revoked by itself, as their own plan trusts those and the treaty stands.
+pub fn shut_out(region: &Region, founder: &OperatorId, theirs: &Plan) -> Vec<PublicKey> {
+    let Some(row) = super::row_of(region, founder) else { return Vec::new() };
+    let is_shut_out = |guest: &&Guest| {
+        guest.name.county() == Some(row.code)
+            && region.node(guest.node).revoked
+            && theirs.key(NodeId::numbered(guest.name.number())) == Some(&guest.key)
+    };
+    region.guests().iter().filter(is_shut_out).map(|guest| guest.key).collect()
+}
+
+/// Revokes each guest whose key the `own` plan has revoked, whatever the region file says. Returns a warning for each.
+pub(super) fn keep_out<'a>(
+    region: &mut Region,
+    own: &Plan,
+    others: impl Iterator<Item = &'a Theirs>,
+) -> Vec<String> {
+    // Release 0.5 listed no such key as void.
+    let unlisted = others.filter_map(|it| Some(shut_out(&own.region, &it.founder, it.earlier.as_ref()?)));
+    let (unlisted, mut warnings) = (Vec::from_iter(unlisted.flatten()), Vec::new());
+    for Guest { node, key, .. } in Vec::from(region.guests()) {
+        let node = &mut region.nodes[node.index()];
+        let holder = Holder { role: Role::Guest, name: &node.name, key: &key.0 };
+        if !node.revoked && (own.voids(&holder) || unlisted.contains(&key)) {
+            warnings.push(format!("{holder} stays revoked until its own county gives it a new key"));
+            node.revoked = true;
+        }
+    }
+    warnings
 }
 
 /// Adds to our region what theirs has of the border. Returns where the two still differ.

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use harbor_region::input::{Names, quoted, same_word};
 use harbor_region::{County, CountyCode, NodeId, OperatorId, Plan, Region, Sketch, Treaties, Vouchers};
 
-pub use self::border::{changed_borders, crossings};
+pub use self::border::{changed_borders, crossings, shut_out};
 pub use self::terms::Terms;
 use crate::equip::add_modems_on;
 
@@ -78,6 +78,7 @@ pub fn agree(
     }
     terms.add_to(&mut region, &maps)?;
     kept.iter().chain(given).for_each(|theirs| border::refresh_guests(&mut region, theirs));
+    warnings.extend(border::keep_out(&mut region, own, kept.iter().chain(given)));
     add_modems_on(&mut region, Region::is_shared);
 
     for map in &maps {
