@@ -2,10 +2,14 @@
 
 use anyhow::ensure;
 use harbor_desktop::Session;
-use harbor_desktop::api::{Command, Content, Conversation, Item, Relative};
+use harbor_desktop::api::{Command, Content, Conversation, Item, Label, Message, Relative};
 
 use super::send::{Wait, checked_recipients, deliver};
 use super::{Exit, mail, print};
+use crate::output::complain;
+
+/// The copies of one check-in are all written within this. Their words may have been erased.
+const ONE_CHECK_IN_MS: u64 = 10_000;
 
 #[derive(clap::Args)]
 pub struct CheckInArgs {
@@ -56,6 +60,7 @@ impl Action {
 }
 
 pub(super) fn check_in(session: &mut Session, args: CheckInArgs) -> anyhow::Result<Exit> {
+    let is_to_family = args.to.is_empty();
     let contacts = recipients(session, args.to, |it| it.conversation.is_family)?;
     ensure!(
         !contacts.is_empty(),
@@ -66,13 +71,43 @@ pub(super) fn check_in(session: &mut Session, args: CheckInArgs) -> anyhow::Resu
         people: args.people,
         replaces_need: args.replace_need,
     };
-    deliver(
-        session,
-        contacts,
-        &Content::Item { item, words: args.words.unwrap_or_default() },
-        Vec::new(),
-        args.wait,
-    )
+    let others =
+        if args.replace_need { end_need_for_others(session, &contacts, is_to_family)? } else { Vec::new() };
+    let content = Content::Item { item, words: args.words.unwrap_or_default() };
+    deliver(session, contacts, &content, others, args.wait)
+}
+
+/// Tells those who have the resident's need, and get no check-in, that it is over. A check-in that is only for some says
+/// nothing of a need which none of them had.
+fn end_need_for_others(
+    session: &mut Session,
+    contacts: &[String],
+    is_to_family: bool,
+) -> anyhow::Result<Vec<Message>> {
+    let mut keys = Vec::new();
+    for contact in contacts {
+        keys.push(session.call::<Conversation>(&Command::Open { contact: contact.clone() })?.key);
+    }
+    let family: Vec<Relative> = session.call(&Command::Family)?;
+    let (told, others): (Vec<_>, Vec<_>) =
+        family.into_iter().partition(|it| keys.contains(&it.conversation.key));
+    let is_ended = |need: &Message| {
+        let is_it = |ended: &Message| match ended.text.as_ref().zip(need.text.as_ref()) {
+            Some((one, other)) => one == other,
+            None => ended.written_at_ms.abs_diff(need.written_at_ms) < ONE_CHECK_IN_MS,
+        };
+        is_to_family || told.iter().flat_map(|it| &it.our_needs).any(is_it)
+    };
+    let mut sent = Vec::new();
+    for other in others.into_iter().filter(|it| it.our_need.is_some() && it.our_needs.iter().all(is_ended)) {
+        let Conversation { key: contact, name, .. } = other.conversation;
+        let content = Content::Item { item: Item::NeedEnded, words: String::new() };
+        match session.call(&Command::Send { contact, label: Label::random(), content }) {
+            Ok(message) => sent.push(message),
+            Err(error) => complain(format_args!("{name:?} was not told that your need has ended: {error:#}")),
+        }
+    }
+    Ok(sent)
 }
 
 pub(super) fn run(session: &mut Session, action: Option<Action>) -> anyhow::Result<Exit> {

@@ -104,7 +104,15 @@ pub(super) fn checked_recipients(
     let (mut recipients, mut contacts) = (BTreeSet::new(), Vec::new());
     for contact in named {
         let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
-        contacts.extend(recipients.insert(conversation.key).then(|| contact.clone()));
+        // Any member may rename a group meanwhile.
+        let resolved = if conversation.group.is_some() { &conversation.key } else { &contact };
+        contacts.extend(recipients.insert(conversation.key.clone()).then(|| resolved.clone()));
+        for member in conversation.group.iter().flat_map(|it| &it.members).filter(|it| it.is_replaced) {
+            complain(format_args!(
+                "The group lists the old key of {:?}, which gets no copy. Remove {}, and add the new one.",
+                member.name, member.key
+            ));
+        }
         let is_call = conversation.is_desk && is_emergency;
         ensure!(conversation.trust != Trust::Blocked || is_call, "{contact:?} is blocked");
         match conversation.consent {

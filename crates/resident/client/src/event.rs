@@ -47,7 +47,7 @@ pub struct Contact {
     /// The resident's own name for them, or empty. It is never sent.
     pub name: String,
     pub trust: Trust,
-    /// Their card or first message said so. It is never cleared.
+    /// They have said so, which holds for good, or a card has and they have yet to deny it.
     pub is_walk_up: bool,
 }
 
@@ -104,6 +104,10 @@ pub enum Event {
     },
     /// A later check-in has taken this one's place. If it had left its node, `Delivered` may follow.
     Replaced {
+        id: MessageId,
+    },
+    /// The check-in that replaced it has been cancelled, so it waits for a node again.
+    Revived {
         id: MessageId,
     },
     /// It was a draft in the backup, so it may have been sent since. It will not be sent now.

@@ -20,6 +20,8 @@ pub enum Part {
     Card(PassedCard),
     /// The message belongs to a group. `client/groups/word.rs` defines these bytes.
     Group(Vec<u8>),
+    /// Its sender's earlier calls for supplies are over. It says nothing else of how she is.
+    NeedEnded,
     /// Its byte has the top bit set, and the rest of that byte is the whole check-in.
     #[serde(skip)]
     CheckIn(CheckIn),

@@ -18,6 +18,7 @@ pub fn to_part(item: &Item) -> Result<Part, Problem> {
             Part::CheckIn(CheckIn { needs_supplies, replaces_need, people: people.unwrap_or(0) })
         }
         Item::Ask => Part::Ask,
+        Item::NeedEnded => Part::NeedEnded,
         Item::Position { at } => Part::Position(position(at)?),
         Item::Card { ref name, ref card } => {
             Part::Card(PassedCard::new(short_name(name), &card::parse_other(card, None)?.1))
@@ -36,6 +37,7 @@ pub fn of_part(part: &Part) -> Option<Item> {
             Item::CheckIn { needs_supplies, replaces_need, people: (people > 0).then_some(people) }
         }
         Part::Ask => Item::Ask,
+        Part::NeedEnded => Item::NeedEnded,
         Part::Position(position) => {
             let [latitude, longitude] = position.degrees()?;
             Item::Position { at: Degrees { latitude, longitude } }

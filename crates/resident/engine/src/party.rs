@@ -36,9 +36,13 @@ pub fn group_id(key: &ResidentKey) -> Option<GroupId> {
     key.0.first_chunk().filter(|_| key.0.ends_with(GROUP_ENDING)).copied().map(GroupId)
 }
 
-/// For a key in hexadecimal.
-pub fn is_group(key: &str) -> bool {
-    hex::FromHex::from_hex(key).is_ok_and(|key| of(&ResidentKey(key)) == Party::Group)
+/// A text that spells a key always means that key, and is never looked up as a name.
+pub fn key(hexadecimal: &str) -> Option<ResidentKey> {
+    hex::FromHex::from_hex(hexadecimal).ok().map(ResidentKey)
+}
+
+pub fn is_group(hexadecimal: &str) -> bool {
+    key(hexadecimal).is_some_and(|key| of(&key) == Party::Group)
 }
 
 pub fn of(key: &ResidentKey) -> Party {

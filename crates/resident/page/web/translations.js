@@ -4,6 +4,33 @@
 /** @type {Record<string, string[]>} */
 export default {
   // Groups
+  "My earlier call for supplies is over": [
+    "Mi petición anterior de suministros ha terminado",
+    "Demann pwovizyon mwen te fè anvan an fini",
+    "我之前的物资请求已结束",
+  ],
+  "This app was restored from a backup, so this may be out of date. Ask them.": [
+    "Esta aplicación se restauró de una copia de seguridad, así que esto puede estar desactualizado. Pregúntele.",
+    "Yo te retabli aplikasyon sa a ak yon sovgad, donk sa a ka pa ajou. Mande li.",
+    "此应用已从备份恢复，这些信息可能已过时。请询问对方。",
+  ],
+  "A message that you deleted": ["Un mensaje que usted borró", "Yon mesaj ou te efase", "一条您已删除的消息"],
+  "{names} will hear only that your earlier call for supplies is over.": [
+    "A {names} solo se le dirá que su petición anterior de suministros ha terminado.",
+    "{names} ap konnen sèlman demann pwovizyon ou te fè anvan an fini.",
+    "{names} 只会得知您之前的物资请求已结束。",
+  ],
+  "This group lists the old key of {name}, which gets nothing that you write. Under Group details, remove it and add the new one.":
+    [
+      "Este grupo tiene la clave antigua de {name}, que no recibe nada de lo que usted escribe. En los detalles del grupo, quítela y añada la nueva.",
+      "Gwoup sa a gen ansyen kle {name}, ki pa resevwa anyen ou ekri. Nan detay gwoup la, retire li epi ajoute nouvo a.",
+      "此群组中仍是 {name} 的旧密钥，它不会收到您写的任何内容。请在群组详情中移除它并添加新密钥。",
+    ],
+  "one of your groups has the name on this card; give the contact another": [
+    "uno de sus grupos tiene el nombre de esta tarjeta; dé otro al contacto",
+    "youn nan gwoup ou yo gen non ki sou kat sa a; bay kontak la yon lòt non",
+    "您的一个群组与此名片同名；请为联系人另取名字",
+  ],
   "{name} (group)": ["{name} (grupo)", "{name} (gwoup)", "{name}（群组）"],
   "You were added": ["A usted se le añadió al grupo", "Yo ajoute w", "您已被添加"],
   "You were removed": ["A usted se le quitó del grupo", "Yo retire w", "您已被移除"],

@@ -8,7 +8,7 @@ use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
 
 use super::Client;
 use super::open::Expected;
-use super::receive::{Incoming, Stop};
+use super::receive::{Incoming, Introduced, Stop};
 use crate::seal::{Alias, Key, Secret, TAG_BYTES, pair_secret};
 use crate::state::{AliasUse, Conversation};
 use crate::wire::{Form, Handshake, Header, ReturnAddress, Sender, Stamp};
@@ -74,14 +74,13 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Stop> {
         let Mailbox { home, hint } = address.mailbox;
         let stand_in = alias.stand_in(hint);
-        if let Some(handle) = self.conversation_behind(&stand_in, hint)? {
-            return self.receive_from(handle, None, &incoming);
-        }
         let card = Card { key: stand_in, home };
-        let mut conversation =
-            self.meet(card, Trust::Stranger, alias.secret).map_err(|_| Discard::OverLimit)?;
-        conversation.contact.is_walk_up = address.is_walk_up;
-        self.receive_first(conversation, &incoming)
+        let from = Introduced { card, is_walk_up: address.is_walk_up, is_version_1: false };
+        if let Some(handle) = self.conversation_behind(&stand_in, hint)? {
+            return self.receive_from(handle, Some(from), &incoming);
+        }
+        let conversation = self.meet(card, Trust::Stranger, alias.secret).map_err(|_| Discard::OverLimit)?;
+        self.receive_first(from, conversation, &incoming)
     }
 
     /// The one with this stand-in, or with the contact whose alias it stands for. There is never both.

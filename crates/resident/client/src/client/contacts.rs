@@ -24,16 +24,11 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::KeyChanged { name: name.to_owned(), old: old.card.key, new: card.key });
         }
         self.edit_contact(&card.key, |contact| {
-            (contact.card, contact.name) = (card, name.to_owned());
+            contact.name = name.to_owned();
             if contact.trust == Trust::Stranger {
                 contact.trust = Trust::Accepted;
             }
         })
-    }
-
-    /// Their card says that they have a walk-up identity.
-    pub fn mark_walk_up(&mut self, key: &ResidentKey) -> Result<(), Error> {
-        self.edit_contact(key, |contact| contact.is_walk_up = true)
     }
 
     pub fn set_trust(&mut self, now: Instant, key: &ResidentKey, trust: Trust) -> Result<(), Error> {
@@ -76,7 +71,7 @@ impl<S: Storage> Client<S> {
     /// Finds or begins a conversation that the resident has asked for.
     pub(super) fn handle_for(&mut self, card: Card) -> Result<u32, Error> {
         if let Some(handle) = self.recognize(card)? {
-            return Ok(handle);
+            return self.hear_of_home(handle, card.home).and(Ok(handle));
         }
         let pair = pair_secret(&self.identity, &card.key).ok_or(Error::UnusableKey)?;
         let conversation = self.meet(card, Trust::Accepted, pair)?;

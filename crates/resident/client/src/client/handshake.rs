@@ -133,8 +133,10 @@ impl<S: Storage> Client<S> {
                 conversation.sending.offer_stamp = stamp;
                 self.offer_as(incoming.delivery.envelope.kind, now, conversation, true);
             }
+            Handshake::Greeting { asks: true, .. } => self.introduce_ourselves(conversation, false),
             // These have no stamp that counts, so a replay of one must change nothing.
             Handshake::Identity
+            | Handshake::Greeting { .. }
             | Handshake::FormerOffer
             | Handshake::FormerAnswer
             | Handshake::FormerOvertaken => {}

@@ -24,6 +24,7 @@ mod repeats;
 mod restore;
 mod review;
 mod roster;
+mod rumours;
 mod seal;
 mod send;
 mod show;
@@ -79,6 +80,8 @@ pub struct Client<S = MemoryStorage> {
     prompt_receipts: Vec<u32>,
     /// The conversations that await an outlook, by their contact's home.
     asking: BTreeSet<(Mailbox, u32)>,
+    /// The conversations whose contact this run has yet to ask about a rumour.
+    unasked: BTreeSet<u32>,
     events: Outputs<Event>,
     packets: Outputs<ToNode>,
     stats: Stats,
@@ -148,6 +151,7 @@ impl<S: Storage> Client<S> {
             alerts: Alerts::default(),
             prompt_receipts: Vec::new(),
             asking: BTreeSet::new(),
+            unasked: BTreeSet::new(),
             events: Outputs::new(),
             packets: Outputs::new(),
             stats: Stats::default(),
@@ -170,6 +174,7 @@ impl<S: Storage> Client<S> {
         for serial in Table::Outgoing.rows(&keys) {
             client.outbox.index(serial, client.records.get(Table::Outgoing, serial)?);
         }
+        client.load_rumours(&keys)?;
         client.starts.are_first = keys.is_empty();
         client.first_serial = Table::Outgoing.rows(&keys).last().map_or(0, |serial| serial + 1);
         client.withdraw_locked_lines(&keys)?;
@@ -206,6 +211,7 @@ impl<S: Storage> Client<S> {
             })?;
         }
         self.drive_groups(now)?;
+        self.ask_about_rumours()?;
         self.repeat_next_file(now)?;
         self.foresee_receipts()?;
         self.drive_calls(now)?;

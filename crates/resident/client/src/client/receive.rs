@@ -37,17 +37,9 @@ pub struct Incoming<'a> {
 /// What an introduction or a handshake claims of its sender.
 #[derive(Clone, Copy)]
 pub struct Introduced {
-    card: Card,
-    is_walk_up: bool,
-    is_version_1: bool,
-}
-
-impl Introduced {
-    /// True if the contact has changed.
-    fn note_in(self, conversation: &mut Conversation) -> bool {
-        conversation.may_get_version_1 |= self.is_version_1;
-        self.is_walk_up && !std::mem::replace(&mut conversation.contact.is_walk_up, true)
-    }
+    pub card: Card,
+    pub is_walk_up: bool,
+    pub is_version_1: bool,
 }
 
 impl<'a> Incoming<'a> {
@@ -156,8 +148,10 @@ impl<S: Storage> Client<S> {
             return Err(Discard::Unopened.into());
         }
         let mut loan = self.book.lend(&self.records, handle)?;
-        let result = self.receive_in(&mut loan.conversation, incoming);
-        if result.is_ok() && introduced.is_some_and(|from| from.note_in(&mut loan.conversation)) {
+        let told = |it: &Conversation| (it.contact.card.home, it.contact.is_walk_up);
+        let before = told(&loan.conversation);
+        let result = self.receive_as(introduced, &mut loan.conversation, incoming);
+        if told(&loan.conversation) != before {
             self.events.push(Event::Contact(loan.conversation.contact.clone()));
         }
         let owes_offer = Self::hear_after_restore(incoming.now, &mut loan.conversation);
@@ -168,21 +162,47 @@ impl<S: Storage> Client<S> {
 
     fn receive_from_stranger(&mut self, from: Introduced, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let pair = pair_secret(&self.identity, &from.card.key).ok_or(Discard::Unopened)?;
-        let mut conversation = self.meet(from.card, Trust::Stranger, pair).map_err(|_| Discard::OverLimit)?;
-        from.note_in(&mut conversation);
-        self.receive_first(conversation, incoming)
+        let conversation = self.meet(from.card, Trust::Stranger, pair).map_err(|_| Discard::OverLimit)?;
+        self.receive_first(from, conversation, incoming)
     }
 
     /// Nothing is kept unless the envelope opens.
     pub(super) fn receive_first(
         &mut self,
+        from: Introduced,
         mut conversation: Conversation,
         incoming: &Incoming<'_>,
     ) -> Result<(), Stop> {
         let first_event = self.events.staged.len();
-        self.receive_in(&mut conversation, incoming)?;
+        self.receive_as(Some(from), &mut conversation, incoming)?;
         self.events.staged.insert(first_event, Event::Contact(conversation.contact.clone()));
         self.book.add(conversation);
+        Ok(())
+    }
+
+    /// What the envelope says of its sender holds only if it opens.
+    fn receive_as(
+        &mut self,
+        introduced: Option<Introduced>,
+        conversation: &mut Conversation,
+        incoming: &Incoming<'_>,
+    ) -> Result<(), Stop> {
+        let (home, was_heard) = (conversation.contact.card.home, conversation.their_handle.is_some());
+        conversation.contact.card.home = introduced.map_or(home, |from| from.card.home);
+        self.receive_in(conversation, incoming).inspect_err(|_| conversation.contact.card.home = home)?;
+        let is_first = !was_heard && conversation.their_handle.is_some();
+        match introduced {
+            Some(from) => {
+                conversation.may_get_version_1 |= from.is_version_1;
+                self.take_their_word(incoming.now, conversation, from.is_walk_up)?;
+                // No answer of ours will have a veil, and the card that they have may lack the mark.
+                if is_first && self.identity.is_walk_up {
+                    self.introduce_ourselves(conversation, false);
+                }
+            }
+            None if is_first => self.doubt_rumour(conversation.handle)?,
+            None => {}
+        }
         Ok(())
     }
 

@@ -22,7 +22,6 @@ impl<S: Storage> Client<S> {
     pub fn send(&mut self, now: Instant, draft: Draft) -> Result<(), Error> {
         self.take_back_identity(now)?;
         let handle = self.handle_for(draft.to)?;
-        self.replace_drafts(handle, &draft.body)?;
         let left = draft.lifetime.min(Lifetime::LONGEST.duration());
         let message = Outgoing {
             id: draft.id,
@@ -49,6 +48,7 @@ impl<S: Storage> Client<S> {
             (_, Some(serial)) => Ok(serial),
         };
         if let Ok(serial) = serial {
+            self.replace_drafts(serial, handle, &draft.body)?;
             self.records.put(Table::Body, serial, &draft.body);
             self.outbox.put(&mut self.records, serial, message);
             self.looks.at_new_message(serial, &message);

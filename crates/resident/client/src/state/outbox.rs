@@ -134,12 +134,13 @@ impl Outbox {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);
             records.remove(Table::Recipe, serial);
+            records.remove(Table::Replaced, serial);
         }
         self.index(serial, message);
     }
 
     pub fn remove<S: Storage>(&mut self, records: &mut Records<S>, serial: u64) {
-        for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe] {
+        for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe, Table::Replaced] {
             records.remove(table, serial);
         }
         self.unindex(serial);

@@ -79,6 +79,10 @@ pub enum Table {
     Release = 56,
     /// By its id.
     Group = 60,
+    /// By handle, what others have said of a contact's card.
+    Rumour,
+    /// By the serial of a check-in, those that it has replaced.
+    Replaced,
     /// It has one row.
     Pass = 72,
 }

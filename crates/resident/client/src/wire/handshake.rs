@@ -26,6 +26,12 @@ pub enum Handshake {
         offer: Print,
         stamp: u64,
     },
+    /// Its veil is the sender's own word on their card, and it may ask for the same in return. Without the salt, a node
+    /// would take a second one for a repeat.
+    Greeting {
+        asks: bool,
+        salt: [u8; 2],
+    },
 }
 
 /// From the side that will send with the new ratchet.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command as Program;
 
 use anyhow::{Result, ensure};
-use harbor_desktop::api::{Cause, Command, Content, Message, Room, State};
+use harbor_desktop::api::{Cause, Command, Content, Message, Room, State, Trust};
 
 use crate::town::{Town, cause, emergency, file, text};
 
@@ -170,6 +170,30 @@ fn a_receipt_with_no_room_keeps_no_emergency_from_being_confirmed() -> Result<()
         fs::remove_file(device.0.join("videos"))?;
         ana.await_change(|message| message.id == chat && message.state == State::Delivered).map(drop)
     })
+}
+
+#[test]
+fn a_word_that_is_owed_to_a_group_waits_for_room_and_stops_no_emergency() -> Result<()> {
+    with_own_mounts(
+        "full_device::a_word_that_is_owed_to_a_group_waits_for_room_and_stops_no_emergency",
+        || {
+            let mut town = Town::new()?;
+            let device = Device::mount(&town, 32)?;
+            let (mut ana, mut ben) = town.friends()?;
+            ana.make_group("Family", &["Ben"])?;
+            ana.deliver("Family", text("Hello"))?;
+            // The end of a block owes him a probe, which is due a few seconds later.
+            [Trust::Blocked, Trust::Accepted].into_iter().try_for_each(|trust| ana.trust("Ben", trust))?;
+            drop(ana);
+            File::options().write(true).open(device.0.join("app.reserve"))?.set_len(EMERGENCY_BYTES)?;
+            device.fill()?;
+            let mut ana = town.open("Ana")?;
+            std::thread::sleep(std::time::Duration::from_secs(6));
+            device.fill()?;
+            ben.deliver("Ana", emergency("The dam has burst"))?;
+            ana.deliver("Ben", emergency("The roof is off"))
+        },
+    )
 }
 
 #[test]

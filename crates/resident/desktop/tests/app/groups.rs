@@ -10,7 +10,7 @@ use crate::town::{App, Town, cause, emergency, file, text};
 const FAMILY: &str = "Family";
 
 impl App {
-    fn make_group(&mut self, name: &str, members: &[&str]) -> Result<Conversation> {
+    pub fn make_group(&mut self, name: &str, members: &[&str]) -> Result<Conversation> {
         let members = members.iter().map(|&member| member.into()).collect();
         self.0.call(&Command::MakeGroup { label: Label::random(), name: name.into(), members })
     }

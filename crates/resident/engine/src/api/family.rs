@@ -19,6 +19,8 @@ pub enum Item {
     },
     /// "Are you safe?"
     Ask,
+    /// Its sender's earlier calls for supplies are over. It is for someone who gets no check-in that says so.
+    NeedEnded,
     Position {
         at: Degrees,
     },
@@ -49,7 +51,8 @@ pub struct Bearing {
     pub degrees: u16,
 }
 
-/// Someone whom the resident checks in to, or who has checked in to her or asked after her.
+/// Someone whom the resident checks in to, who has her call for supplies, or who has checked in to her or asked after
+/// her. A message that has been erased is here without its words.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Relative {
@@ -57,14 +60,22 @@ pub struct Relative {
     /// Their latest message of any kind, and their latest check-in.
     pub heard: Option<Message>,
     pub check_in: Option<Message>,
-    /// Their latest call for supplies, until they have said that it is over.
+    /// Their calls for supplies, oldest first, until they have said that those are over, and the latest of them.
+    pub needs: Vec<Message>,
     pub need: Option<Message>,
-    /// The same two of the resident's to them.
+    /// Their latest emergency, unless they have checked in as safe since.
+    pub emergency: Option<Message>,
+    /// "I'm safe" is the latest that they are known to have written.
+    pub is_safe: bool,
+    /// The app has been restored since their check-in, and its other device may have had a later word.
+    pub is_from_backup: bool,
+    /// The same of the resident's to them.
     pub our_check_in: Option<Message>,
+    pub our_needs: Vec<Message>,
     pub our_need: Option<Message>,
-    /// When she asked after them, if nothing has come since.
+    /// When she asked after them, if nothing has come that they wrote since.
     pub asked: Option<Message>,
-    /// They have asked after her since her last check-in.
+    /// They have asked after her since her last check-in that has not failed.
     pub is_asking: bool,
     /// Nothing has come that they wrote in the last six hours.
     pub is_silent: bool,

@@ -27,6 +27,8 @@ pub struct Member {
     pub is_me: bool,
     pub is_blocked: bool,
     pub is_walk_up: bool,
+    /// The resident has given their name to another key, so this one gets none of her posts.
+    pub is_replaced: bool,
     pub standing: Standing,
     /// Only in [`Group::members`].
     pub card: Option<String>,

@@ -1,6 +1,5 @@
 //! Finding, adding and trusting the people that the resident writes to.
 
-use harbor_bundle::ResidentKey;
 use harbor_client::{Card, PrintedCard};
 
 use super::setup::checked_name;
@@ -14,8 +13,7 @@ impl Engine {
     /// By key, by card, or by name.
     pub(super) fn find(&self, who: &str) -> Result<Card, Problem> {
         let (store, (_, region)) = (&self.store, self.viewer()?);
-        let mut key = ResidentKey([0; 32]);
-        let found = if hex::decode_to_slice(who, &mut key.0).is_ok() {
+        let found = if let Some(key) = party::key(who) {
             store.contact(&key)?.map(|known| known.card).or_else(|| region.desk(&key).map(|(_, card)| card))
         } else if let Ok((_, card)) = card::parse_other(who, None) {
             Some(self.checked_card(card)?)
@@ -63,10 +61,13 @@ impl Engine {
         }
     }
 
-    /// A card tells of a walk-up identity even if it has never been added.
+    /// A card tells of a home and of a walk-up identity even if it has never been added, until its key has answered.
     pub(super) fn known(&self, who: &str) -> Result<Known, Problem> {
         let card = self.find(who)?;
         let mut known = self.store.contact(&card.key)?.unwrap_or_else(|| Known::unmet(card));
+        if self.client.as_ref().map_or(Ok(false), |client| client.has_heard_from(&card.key))? {
+            return Ok(known);
+        }
         known.is_walk_up |= card::parse_other(who, None).is_ok_and(|(_, printed)| printed.is_walk_up);
         Ok(Known { card, ..known })
     }
@@ -80,7 +81,7 @@ impl Engine {
             client.add_contact(known.card, "")?;
         }
         if known.is_walk_up {
-            client.mark_walk_up(&known.card.key)?;
+            client.hear_of_walk_up(&known.card.key, true)?;
         }
         Ok(client.drive(now)?)
     }
@@ -118,6 +119,13 @@ impl Engine {
     ) -> Result<Conversation, Problem> {
         let (claimed, printed) = self.their_card(text)?;
         let (card, is_walk_up) = (self.checked_card(printed)?, printed.is_walk_up);
+        if name.trim().is_empty()
+            && self.store.group_names()?.iter().any(|it| it.was_known_as(claimed.trim()))
+        {
+            return Err(Problem::invalid(
+                "one of your groups has the name on this card; give the contact another",
+            ));
+        }
         let mut name = checked_name(if name.trim().is_empty() { &claimed } else { name })?.to_owned();
         let holder =
             self.store.contacts_named(&name)?.into_iter().next().filter(|it| it.card.key != card.key);
@@ -139,12 +147,11 @@ impl Engine {
             ));
         }
         client.add_contact(card, &name)?;
-        if is_walk_up {
-            client.mark_walk_up(&card.key)?;
-        }
+        client.hear_of_walk_up(&card.key, is_walk_up)?;
         // Whoever holds the old key now is no longer the person who was verified or accepted.
         if let Some(holder) = holder.filter(|holder| holder.trust != Trust::Blocked) {
             client.set_trust(now, &holder.card.key, harbor_client::Trust::Stranger)?;
+            client.stop_posts_to(now, &holder.card.key, None)?;
         }
         client.drive(now)?;
         self.conversation(card)

@@ -1,11 +1,15 @@
 //! The people whom the resident checks in to, and what she last heard of each.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use harbor_client::MessageId;
+
 use super::Engine;
-use crate::api::{Item, Message, Party, Problem, Relative, State};
+use super::sending::pack;
+use crate::api::{Content, Item, Label, Message, PAGE_ROWS, Party, Problem, Relative, State};
 use crate::party;
-use crate::store::{Known, Side, Sought};
+use crate::store::Known;
 
 /// An older word may be from before the storm.
 const SILENCE: Duration = Duration::from_secs(6 * 3600);
@@ -23,35 +27,87 @@ impl Engine {
     }
 
     pub(super) fn family(&self) -> Result<Vec<Relative>, Problem> {
-        self.store.relatives()?.into_iter().filter(is_person).map(|known| self.relative(known)).collect()
+        let all = self.store.relatives()?.into_iter().filter(is_person).map(|known| self.relative(known));
+        all.filter_map(Result::transpose).collect()
     }
 
-    fn relative(&self, known: Known) -> Result<Relative, Problem> {
-        let (store, key) = (&self.store, known.card.key);
-        let latest = |side, sought| store.latest_item(&key, side, sought);
-        let is_need = |it: &Message| matches!(it.item, Some(Item::CheckIn { needs_supplies: true, .. }));
-        let is_after =
-            |it: &Message, other: &Option<Message>| other.as_ref().is_none_or(|old| old.id < it.id);
-        let (heard, our_check_in) = (store.latest_from(&key)?, latest(Side::Ours, Sought::CheckIn)?);
-        let asked = latest(Side::Ours, Sought::Ask)?.filter(|it| is_after(it, &heard));
+    fn relative(&self, known: Known) -> Result<Option<Relative>, Problem> {
+        let (store, tidings) = (&self.store, self.store.tidings(&known.card.key)?);
+        let (theirs, ours) = (&tidings.theirs, &tidings.written);
+        // Whoever holds a key that she has replaced is owed nothing.
+        let has_our_need = !ours.needs.is_empty() && known.former_name.is_none();
+        if !(known.is_family || has_our_need || theirs.check_in.or(theirs.ask).is_some()) {
+            return Ok(None);
+        }
+        let line = |id: Option<i64>| id.map_or(Ok(None), |id| store.tiding(id));
+        let lines = |ids: &[i64]| {
+            let latest = ids[ids.len().saturating_sub(PAGE_ROWS)..].iter();
+            latest.filter_map(|&id| store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()
+        };
+        let (heard, check_in) = (line(theirs.latest)?, line(theirs.check_in)?);
+        let is_answered = |ask: &Message| {
+            heard
+                .as_ref()
+                .is_some_and(|it| it.id > ask.id && it.written_at_ms >= ask.written_at_ms.min(it.at_ms))
+        };
+        let asked = line(ours.ask)?.filter(|it| !is_answered(it));
         let is_silent = heard.as_ref().is_none_or(|it| store.time_since(it.written_at_ms) >= SILENCE);
         let awaits_answer = asked.as_ref().is_some_and(|it| match it.state {
             State::Waiting | State::Saved => true,
             State::Delivered => store.time_since(it.written_at_ms) < ASKING_PAUSE,
             _ => false,
         });
-        Ok(Relative {
-            check_in: latest(Side::Theirs, Sought::CheckIn)?,
-            need: latest(Side::Theirs, Sought::AboutNeed)?.filter(is_need),
-            our_need: latest(Side::Ours, Sought::AboutNeed)?.filter(is_need),
-            is_asking: latest(Side::Theirs, Sought::Ask)?.is_some_and(|it| is_after(&it, &our_check_in)),
+        let says_safe = matches!(
+            heard.as_ref().and_then(|it| it.item.as_ref()),
+            Some(Item::CheckIn { needs_supplies: false, .. })
+        );
+        Ok(Some(Relative {
+            check_in,
+            needs: lines(&theirs.needs)?,
+            need: line(theirs.needs.last().copied())?,
+            emergency: line(theirs.emergency)?,
+            is_safe: says_safe && tidings.hidden.is_none() && !known.is_from_backup,
+            is_from_backup: known.is_from_backup,
+            our_check_in: line(ours.check_in)?,
+            our_needs: lines(&ours.needs)?,
+            our_need: line(ours.needs.last().copied())?,
+            is_asking: theirs.ask > tidings.under_way.check_in,
             is_worth_asking: known.is_family && is_silent && !awaits_answer,
             conversation: self.describe(known)?,
             heard,
-            our_check_in,
             asked,
             is_silent,
-        })
+        }))
+    }
+
+    /// Those that it replaced go again, unless she has erased them. One that would now follow her later word on how she
+    /// is, and so pass for the latest, goes only if it is a need that nothing has ended.
+    pub(super) fn cancel_check_in(&mut self, contact: &str, label: Label) -> Result<(), Problem> {
+        let (mut replaced, mut is_outdated, mut is_ended) = (BTreeMap::new(), false, false);
+        for line in self.store.own_tidings(contact)? {
+            let Some(its_label) = self.store.label_of(line.id)?.filter(|&it| it != label) else { continue };
+            match line.item {
+                Some(item) if line.state == State::Replaced => {
+                    let is_need = matches!(item, Item::CheckIn { needs_supplies: true, .. });
+                    let may_come_last = if is_need { !is_ended } else { !is_outdated };
+                    let body = pack(&Content::Item { item, words: line.text.unwrap_or_default() }, false)?;
+                    let body = self.with_own_name(self.find(contact)?, body)?;
+                    replaced.insert(MessageId::from(its_label), (body, may_come_last));
+                }
+                item => {
+                    is_outdated |= line.is_emergency || matches!(item, Some(Item::CheckIn { .. }));
+                    is_ended |= item.is_some_and(|item| item.ends_needs());
+                }
+            }
+        }
+        let body_of = |id, keeps_place| {
+            replaced
+                .get(&id)
+                .filter(|(_, may_come_last)| keeps_place || *may_come_last)
+                .map(|(body, _)| body.clone())
+        };
+        let now = self.now;
+        Ok(self.resident()?.0.cancel_check_in(now, label.into(), body_of)?)
     }
 }
 

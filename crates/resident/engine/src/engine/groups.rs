@@ -1,16 +1,16 @@
 //! Making, changing, finding and writing to groups.
 
 use harbor_bundle::{Class, ResidentKey};
-use harbor_client::{Card, GroupEdit, GroupId, Post};
+use harbor_client::{Card, GroupEdit, GroupError, GroupId, Post};
 use harbor_region::NodeId;
 
 use super::Engine;
 use super::sending::pack;
 use super::setup::checked_name;
 use crate::api::{Cause, Consent, Content, Conversation, Group, Label, Member, Message, Party, Problem};
-use crate::party;
-use crate::store::Known;
+use crate::store::{GroupNames, Known};
 use crate::words::is_same_name;
+use crate::{card, party};
 
 impl Engine {
     pub(super) fn make_group(
@@ -25,7 +25,7 @@ impl Engine {
         let (now, (client, _)) = (self.now, self.resident()?);
         let id = client.group_id_for(label.into());
         client.make_group(now, id, &own_name, edit)?;
-        self.after_change(id)
+        self.after_change(id, true)
     }
 
     pub(super) fn edit_group(
@@ -42,17 +42,22 @@ impl Engine {
         self.take_back_identity()?;
         let (now, (client, _)) = (self.now, self.resident()?);
         client.edit_group(now, id, edit)?;
-        self.after_change(id)
+        self.after_change(id, name.is_some())
     }
 
     pub(super) fn leave_group(&mut self, group: &str) -> Result<Conversation, Problem> {
         self.edit_group(group, None, &[], &[hex::encode(self.viewer()?.0.key.0)])
     }
 
-    fn after_change(&mut self, id: GroupId) -> Result<Conversation, Problem> {
+    fn after_change(&mut self, id: GroupId, is_named: bool) -> Result<Conversation, Problem> {
         let (now, (client, _)) = (self.now, self.resident()?);
         client.drive(now)?;
-        self.describe(self.known(&hex::encode(party::group(id).0))?)
+        let key = party::group(id);
+        let is_joined = self.store.group(&key)?.is_joined;
+        if is_named || !is_joined {
+            self.store.note_used_name(&key, is_joined)?;
+        }
+        self.describe(self.known(&hex::encode(key.0))?)
     }
 
     fn edit_of(&self, name: Option<&str>, add: &[String]) -> Result<GroupEdit, Problem> {
@@ -73,28 +78,36 @@ impl Engine {
     }
 
     fn find_group(&self, which: &str) -> Result<GroupId, Problem> {
-        let card = self.group_named(which)?.or_else(|| self.find(which).ok());
+        let card = if party::key(which).is_some() { self.find(which).ok() } else { self.group_named(which)? };
         let absent = || Problem::new(Cause::NotFound, format_args!("{which:?} is not a group"));
         card.and_then(|card| party::group_id(&card.key)).ok_or_else(absent)
     }
 
-    /// Any member can rename a group, so a name that two share is refused.
+    /// Any member can rename a group, and anyone can make one. So a name is refused if another group has it too, or had
+    /// it when the resident last wrote there.
     pub(super) fn group_named(&self, name: &str) -> Result<Option<Card>, Problem> {
         let mut found = self.store.group_names()?;
-        found.retain(|(_, its_name, _)| is_same_name(its_name, name));
-        if found.iter().any(|&(.., is_joined)| is_joined) {
-            found.retain(|&(.., is_joined)| is_joined);
+        let has_it = |it: &GroupNames| is_same_name(&it.present, name);
+        if !found.iter().any(has_it) {
+            return Ok(None);
         }
-        only(name, found.into_iter().map(|(key, ..)| key))?.map(|key| self.find(&key)).transpose()
+        let is_any_joined = found.iter().any(|it| has_it(it) && it.is_joined);
+        found.retain(|it| has_it(it) && it.is_joined == is_any_joined || it.was_known_as(name));
+        only(name, found.into_iter().map(|it| it.key))?.map(|key| self.find(&key)).transpose()
     }
 
+    /// The resident's own word for someone comes before any that another member chose.
     fn find_member(&self, members: &[Member], who: &str) -> Result<ResidentKey, Problem> {
-        let alike =
-            members.iter().filter(|it| it.key.eq_ignore_ascii_case(who) || is_same_name(&it.name, who));
-        let key = only(who, alike.map(|member| member.key.clone()))?;
-        let key = key.or_else(|| self.find(who).ok().map(|card| hex::encode(card.key.0)));
-        let absent = || Problem::new(Cause::NotFound, format_args!("{who:?} is not in this group"));
-        members.iter().find(|member| Some(&member.key) == key.as_ref()).and_then(key_of).ok_or_else(absent)
+        let listed = |key: ResidentKey| members.iter().filter_map(key_of).find(|it| *it == key);
+        let own = party::key(who).or_else(|| card::parse_other(who, None).ok().map(|(_, it)| it.card.key));
+        let key = match own.or_else(|| listed(self.find(who).ok()?.key)) {
+            Some(key) => listed(key),
+            None => {
+                let alike = members.iter().filter(|it| is_same_name(&it.name, who));
+                only(who, alike.map(|member| member.key.clone()))?.as_deref().and_then(party::key)
+            }
+        };
+        key.ok_or_else(|| Problem::new(Cause::NotFound, format_args!("{who:?} is not in this group")))
     }
 
     pub(super) fn describe_group(&self, key: &ResidentKey) -> Result<Option<Group>, Problem> {
@@ -131,12 +144,19 @@ impl Engine {
         content: &Content,
         only: Option<Vec<ResidentKey>>,
     ) -> Result<(), Problem> {
-        let (group, body) = (self.find_group(&hex::encode(to.card.key.0))?, pack(content, false)?);
+        let (group, body) = (
+            party::group_id(&to.card.key).ok_or(harbor_client::Error::from(GroupError::NotJoined))?,
+            pack(content, false)?,
+        );
         if body.class() != Class::Emergency {
             self.ensure_consent(to)?;
         }
         self.ensure_room(body.class())?;
         self.take_back_identity()?;
+        self.store.note_used_name(&to.card.key, true)?;
+        let members = self.store.group(&to.card.key)?.members;
+        let unreplaced = members.iter().filter(|it| !it.is_replaced).filter_map(key_of);
+        let only = Some(unreplaced.filter(|key| only.as_ref().is_none_or(|it| it.contains(key))).collect());
         let (now, (client, region)) = (self.now, self.resident()?);
         client.send_to_group(
             now,
@@ -170,7 +190,7 @@ impl Engine {
 }
 
 fn key_of(member: &Member) -> Option<ResidentKey> {
-    hex::FromHex::from_hex(&member.key).ok().map(ResidentKey)
+    party::key(&member.key)
 }
 
 fn only(name: &str, keys: impl Iterator<Item = String>) -> Result<Option<String>, Problem> {

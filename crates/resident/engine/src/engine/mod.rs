@@ -306,6 +306,7 @@ impl Engine {
         self.release_held()?;
         if let Some(client) = &mut self.client {
             client.set_shows_calls(self.shows_calls && self.store.admits_emergencies());
+            client.set_device_full(self.store.room() == Room::OnlyEmergencies);
             client.drive(self.now)?;
         }
         let mut has_attached = false;

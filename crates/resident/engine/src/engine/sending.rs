@@ -58,7 +58,7 @@ impl Engine {
         let (client, _) = self.resident()?;
         client.send(now, draft)?;
         if known.is_walk_up {
-            client.mark_walk_up(&to.key)?;
+            client.hear_of_walk_up(&to.key, true)?;
         }
         Ok(client.drive(now)?)
     }
@@ -134,7 +134,7 @@ impl Engine {
     /// A copy is dated anew, so its reader would take it for the latest word, over any that she has sent since.
     fn item_again(&self, item: Item, written_at_ms: i64) -> Result<Item, Problem> {
         let is_stale = match item {
-            Item::CheckIn { .. } => true,
+            Item::CheckIn { .. } | Item::NeedEnded => true,
             Item::Position { .. } => self.store.time_since(written_at_ms) >= POSITION_LIFE,
             Item::Ask | Item::Card { .. } => false,
         };
@@ -146,9 +146,12 @@ impl Engine {
             return Err(Problem::invalid("a call can’t be taken back; write to the desk that all is well"));
         }
         self.outdate_backup()?;
-        let copies = self.store.copies(id)?;
-        let (label, now, (client, _)) = (self.store.label_of(id)?, self.now, self.resident()?);
+        let (copies, label) = (self.store.copies(id)?, self.store.label_of(id)?);
         let label = label.ok_or_else(|| Problem::new(Cause::NotFound, "you have sent no such message"))?;
+        if let Some(Message { item: Some(Item::CheckIn { .. }), contact, .. }) = self.store.message(id)? {
+            self.cancel_check_in(&contact, label)?;
+        }
+        let (now, (client, _)) = (self.now, self.resident()?);
         client.cancel(now, label.into())?;
         copies.into_iter().try_for_each(|copy| client.cancel(now, copy.label.into()).map(drop))?;
         client.cancel_reply(now, label.into())?;

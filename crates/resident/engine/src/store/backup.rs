@@ -109,6 +109,10 @@ impl Store {
     pub(super) fn note_other_device(&self, revisions: &mut Revisions) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET restored_at_ms = ?, is_moved_out = 0", [self.now_ms.get()])?;
         self.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
+        self.run(
+            "UPDATE contact SET is_from_backup = 1 WHERE key NOT IN (SELECT group_key FROM member)",
+            [],
+        )?;
         let sql = "UPDATE message SET state = 'elsewhere', revision = ? WHERE id = ?";
         let gaps = self.rows("SELECT id FROM message WHERE state = 'pending'", [], |row| row.get(0))?;
         gaps.into_iter().try_for_each(|id: i64| self.run(sql, (revisions.take(), id)))

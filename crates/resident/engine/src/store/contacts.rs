@@ -22,6 +22,7 @@ pub struct Known {
     pub is_walk_up: bool,
     pub we_agreed: bool,
     pub is_family: bool,
+    pub is_from_backup: bool,
     pub claimed_name: Option<String>,
     /// A caller's own word.
     pub given_name: Option<String>,
@@ -59,6 +60,7 @@ impl Known {
             is_walk_up: false,
             we_agreed: false,
             is_family: false,
+            is_from_backup: false,
             claimed_name: None,
             given_name: None,
         }
@@ -102,7 +104,7 @@ impl Store {
     pub(super) fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
         let sql = format!(
             "SELECT key, home, name, former_name, trust, unblocked_trust, cleared, is_walk_up, we_agreed,
-                is_family, given_name, claimed_name FROM contact WHERE {clause}"
+                is_family, given_name, claimed_name, is_from_backup FROM contact WHERE {clause}"
         );
         self.rows(&sql, params, read_known)
     }
@@ -143,6 +145,7 @@ fn read_known(row: &Row<'_>) -> rusqlite::Result<Known> {
         is_walk_up: row.get(7)?,
         we_agreed: row.get(8)?,
         is_family: row.get(9)?,
+        is_from_backup: row.get("is_from_backup")?,
         claimed_name: row.get("claimed_name")?,
         given_name: row.get(10)?,
     })

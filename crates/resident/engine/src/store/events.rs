@@ -47,6 +47,7 @@ impl Store {
                 self.run(sql, (revisions.take(), id.0.cast_signed()))
             }
             Event::Replaced { id } => self.advance(*id, State::Replaced, None, revisions),
+            Event::Revived { id } => self.advance(*id, State::Waiting, None, revisions),
             Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Postponed { id, cause } => {
@@ -119,7 +120,10 @@ impl Store {
                     AND (SELECT is_family FROM contact WHERE key = ?1)";
                 self.run(sql, (hex::encode(old.0), hex::encode(new.0)))?;
                 put(old, Place::Notice, State::KeyChanged)?;
-                put(new, Place::Notice, State::KeyChanged).map(drop)
+                put(new, Place::Notice, State::KeyChanged)?;
+                self.groups_with(old)?.iter().try_for_each(|group| {
+                    self.put(group, Place::Notice, State::KeyChanged, revisions.take()).map(drop)
+                })
             }
             Event::Restored { contact } if self.has_just_told_of_restore(contact)? => Ok(()),
             Event::Restored { contact } => put(contact, Place::Notice, State::Restored).map(drop),

@@ -1,29 +1,18 @@
-//! The items and names that messages carry, and the latest word of each relative.
+//! The items and names that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
 use harbor_client::{CheckIn, Part};
 
-use super::order::PLACE;
 use super::{Known, Revisions, Spelt, Store};
-use crate::api::{Degrees, Directions, Message};
+use crate::api::{Degrees, Directions, Item, Message};
 use crate::words::looks_like;
 use crate::{item, party, places};
 
-/// Whose lines of a conversation count.
-#[derive(Clone, Copy)]
-pub enum Side {
-    Theirs,
-    Ours,
-}
-
-/// What to look for among them.
-#[derive(Clone, Copy)]
-pub enum Sought {
-    CheckIn,
-    /// A check-in that begins a need for supplies, or ends one.
-    AboutNeed,
-    Ask,
-}
+/// They are of the resident's family, or a check-in or a question has passed between the two.
+const IS_RELATIVE: &str = "(is_family OR EXISTS (SELECT 1 FROM message INDEXED BY message_item
+        WHERE contact = key AND item IS NOT NULL AND item ->> 'kind' IN ('check_in', 'ask'))
+    OR EXISTS (SELECT 1 FROM message INDEXED BY message_husk
+        WHERE contact = key AND husk IS NOT NULL AND husk ->> 'item' IS NOT NULL))";
 
 impl Store {
     /// Returns whether the line now has an item.
@@ -34,6 +23,12 @@ impl Store {
             }
         }
         let Some(item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
+        if is_theirs && matches!(item, Item::CheckIn { .. }) {
+            let sql =
+                "UPDATE contact SET is_from_backup = 0 FROM message WHERE id = ? AND key = message.contact
+                AND is_from_backup AND restored_at_ms IS NULL";
+            self.run(sql, [id])?;
+        }
         self.run("UPDATE message SET item = ?2 WHERE id = ?1", (id, Spelt(item))).and(Ok(true))
     }
 
@@ -79,40 +74,18 @@ impl Store {
 
     /// The resident's own choice comes first.
     pub fn relatives(&self) -> rusqlite::Result<Vec<Known>> {
-        let clause = "trust != 'blocked' AND (is_family OR EXISTS (SELECT 1 FROM message INDEXED BY message_item
-                WHERE contact = key AND item IS NOT NULL AND state = 'received' AND item ->> 'kind' IN ('check_in', 'ask')))
-            ORDER BY is_family DESC, name = '', name COLLATE NOCASE";
-        self.contacts_where(clause, [])
+        let order = "is_family DESC, name = '', name COLLATE NOCASE";
+        self.contacts_where(&format!("trust != 'blocked' AND {IS_RELATIVE} ORDER BY {order}"), [])
     }
 
-    /// The latest is the last in its sender's order, whenever it came and whatever any clock said.
-    pub fn latest_item(
-        &self,
-        key: &ResidentKey,
-        side: Side,
-        sought: Sought,
-    ) -> rusqlite::Result<Option<Message>> {
-        let side = match side {
-            Side::Theirs => "state = 'received'",
-            Side::Ours => "label IS NOT NULL",
-        };
-        let sought = match sought {
-            Sought::CheckIn => "item ->> 'kind' = 'check_in'",
-            Sought::AboutNeed => {
-                "(item ->> 'needs_supplies'
-                    OR item ->> 'replaces_need' AND state NOT IN ('refused', 'expired', 'withheld', 'cancelled'))"
-            }
-            Sought::Ask => "item ->> 'kind' = 'ask'",
-        };
-        let clause = format!(
-            "id = (SELECT id FROM message INDEXED BY message_item
-                WHERE contact = ? AND item IS NOT NULL AND {side} AND {sought} ORDER BY {PLACE} DESC LIMIT 1)"
-        );
-        Ok(self.messages_where(&clause, [hex::encode(key.0)])?.pop())
+    pub(super) fn is_relative(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
+        Ok(!self.contacts_where(&format!("key = ? AND {IS_RELATIVE}"), [hex::encode(key.0)])?.is_empty())
     }
 
-    pub fn latest_from(&self, key: &ResidentKey) -> rusqlite::Result<Option<Message>> {
-        let clause = format!("contact = ? AND state = 'received' ORDER BY {PLACE} DESC LIMIT 1");
-        Ok(self.messages_where(&clause, [hex::encode(key.0)])?.pop())
+    /// The resident's check-ins and emergencies to someone that are replaced or have not failed, the latest first.
+    pub fn own_tidings(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {
+        let clause = "contact = ? AND (item IS NOT NULL OR is_emergency)
+            AND state IN ('replaced', 'waiting', 'saved', 'delivered') ORDER BY id DESC LIMIT 256";
+        self.messages_where(clause, [contact])
     }
 }

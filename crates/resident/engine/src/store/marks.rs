@@ -8,12 +8,15 @@ use rusqlite::Params;
 use super::Store;
 use super::groups::{IS_MARKER, THREAD};
 use super::order::PLACE;
+use super::tidings::HUSK;
 use crate::api::Mark;
 
 /// Nothing is erased that may still change, or that somebody must still deal with. Nor is a desk's log,
 /// which the third parameter asks for, nor the resident's own open call since the fourth.
 const IS_SETTLED: &str = "state NOT IN ('waiting', 'saved', 'pending') AND NOT is_open
     AND NOT (state = 'expired' AND overdue IS NOT NULL)
+    AND NOT EXISTS (SELECT 1 FROM copy WHERE copy.message = id
+        AND (copy.state IN ('waiting', 'saved') OR copy.state = 'expired' AND copy.overdue IS NOT NULL))
     AND NOT (state = 'delivered' AND call IS NOT NULL AND call ->> 'stage' != 'closed' AND at_ms > ?4)
     AND NOT (?3 AND is_emergency AND state = 'received')";
 const IS_GAP: &str = "pos IS NOT NULL AND state IN ('missing', 'elsewhere')";
@@ -61,22 +64,48 @@ impl Store {
     /// The row stays as a vacant one, which is how a page learns of it.
     pub fn erase(&self, message: i64, keeps_log: bool) -> rusqlite::Result<()> {
         self.revise(|revisions| {
-            let sql = format!(
-                "UPDATE message SET state = 'vacant', label = NULL, text = NULL, file = NULL, refusal = NULL,
-                    call = NULL, author = NULL, item = NULL, is_unread = 0, revision = ? WHERE id = ? AND {IS_SETTLED}"
-            );
-            self.run(&sql, (revisions.take(), message, keeps_log, self.open_since_ms()))?;
-            self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])?;
-            self.run("DELETE FROM copy WHERE message = (SELECT id FROM message WHERE id = ? AND state = 'vacant')", [message])
+            let sender = self.value("SELECT unhex(contact) FROM message WHERE id = ?", [message])?;
+            let husks = sender.map_or(Ok(Vec::new()), |key| self.review_husks(&ResidentKey(key)))?;
+            self.vacate(message, Some(revisions.take()), keeps_log, husks.contains(&message))
         })
+    }
+
+    fn vacate(
+        &self,
+        message: i64,
+        revision: Option<i64>,
+        keeps_log: bool,
+        leaves_husk: bool,
+    ) -> rusqlite::Result<()> {
+        let sql = format!(
+            "UPDATE message SET state = 'vacant', label = NULL, text = NULL, file = NULL, refusal = NULL,
+                call = NULL, author = NULL, item = NULL, is_unread = 0, revision = coalesce(?1, revision),
+                husk = iif(?5, coalesce(husk, {HUSK}), NULL) WHERE id = ?2 AND {IS_SETTLED}"
+        );
+        self.run(&sql, (revision, message, keeps_log, self.open_since_ms(), leaves_husk))?;
+        self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])?;
+        self.run(
+            "DELETE FROM copy WHERE message = (SELECT id FROM message WHERE id = ? AND state = 'vacant')",
+            [message],
+        )
     }
 
     /// A gap stays as a vacant row with no time, to hold the place of a message that comes after all.
     pub fn clear(&self, key: &ResidentKey, revision: i64, keeps_log: bool) -> rusqlite::Result<()> {
         let key = hex::encode(key.0);
         self.revise(|revisions| {
+            let sql = format!("SELECT DISTINCT unhex(contact) FROM message WHERE {THREAD} = ?");
+            for sender in self.rows(&sql, [&key], |row| row.get(0).map(ResidentKey))? {
+                for line in self.review_husks(&sender)? {
+                    let sql =
+                        format!("SELECT 1 FROM message WHERE id = ? AND {THREAD} = ? AND revision <= ?");
+                    if self.value::<bool>(&sql, (line, &key, revision))?.is_some() {
+                        self.vacate(line, None, keeps_log, true)?;
+                    }
+                }
+            }
             let sql = format!(
-                "DELETE FROM message WHERE {THREAD} = ? AND revision <= ? AND {IS_SETTLED}
+                "DELETE FROM message WHERE {THREAD} = ? AND revision <= ? AND {IS_SETTLED} AND husk IS NULL
                     AND NOT ({IS_GAP}) AND NOT (state = 'vacant' AND at_ms = 0)"
             );
             self.run(&sql, (&key, revision, keeps_log, self.open_since_ms()))?;

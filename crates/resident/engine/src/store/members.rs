@@ -16,6 +16,20 @@ pub struct SentCopy {
     pub is_owed: bool,
 }
 
+pub struct GroupNames {
+    pub key: String,
+    pub present: String,
+    /// When the resident last wrote to it or named it, unless she has left.
+    used: Option<String>,
+    pub is_joined: bool,
+}
+
+impl GroupNames {
+    pub fn was_known_as(&self, name: &str) -> bool {
+        self.used.as_ref().is_some_and(|used| crate::words::is_same_name(used, name))
+    }
+}
+
 impl Store {
     /// The resident comes first, and the members have no cards.
     pub fn group(&self, key: &ResidentKey) -> rusqlite::Result<Group> {
@@ -30,16 +44,36 @@ impl Store {
     }
 
     pub fn home_of_member(&self, group: &ResidentKey, member: &Member) -> rusqlite::Result<Option<NodeId>> {
-        let sql = "SELECT home FROM member WHERE group_key = ? AND key = ?";
+        let sql = "SELECT coalesce(contact.home, member.home) FROM member LEFT JOIN contact USING (key)
+            WHERE group_key = ? AND key = ?";
         Ok(self.value(sql, (hex::encode(group.0), &member.key))?.map(NodeId))
     }
 
-    /// Each group's key and name, and whether the resident is in it.
-    pub fn group_names(&self) -> rusqlite::Result<Vec<(String, String, bool)>> {
-        let sql =
-            "SELECT contact.key, given_name, is_joined FROM member JOIN contact ON contact.key = group_key
-            WHERE is_me AND given_name IS NOT NULL";
-        self.rows(sql, [], |row| row.try_into())
+    pub fn group_names(&self) -> rusqlite::Result<Vec<GroupNames>> {
+        let sql = "SELECT contact.key, coalesce(given_name, ''), used_name, is_joined
+            FROM member JOIN contact ON contact.key = group_key WHERE is_me AND coalesce(given_name, used_name) IS NOT NULL";
+        self.rows(sql, [], |row| {
+            Ok(GroupNames {
+                key: row.get(0)?,
+                present: row.get(1)?,
+                used: row.get(2)?,
+                is_joined: row.get(3)?,
+            })
+        })
+    }
+
+    /// The resident knows the group by its present name, or else has left it.
+    pub fn note_used_name(&self, key: &ResidentKey, is_joined: bool) -> rusqlite::Result<()> {
+        let sql = "UPDATE contact SET used_name = iif(?2, given_name, NULL)
+            WHERE key = ?1 AND used_name IS NOT iif(?2, given_name, NULL)";
+        self.run(sql, (hex::encode(key.0), is_joined))
+    }
+
+    /// Those that list both the resident and this member.
+    pub(super) fn groups_with(&self, member: &ResidentKey) -> rusqlite::Result<Vec<ResidentKey>> {
+        let sql = "SELECT unhex(group_key) FROM member JOIN contact ON contact.key = group_key
+            WHERE member.key = ? AND standing != 'unlisted' AND is_joined";
+        self.rows(sql, [hex::encode(member.0)], |row| row.get(0).map(ResidentKey))
     }
 
     /// Whether they share a group with the resident, and no private message is known to have passed between the two.
@@ -64,15 +98,24 @@ impl Store {
     }
 
     fn member(&self, group: &str, key: String) -> rusqlite::Result<Member> {
-        let sql = "SELECT coalesce(nullif(contact.name, ''), nullif(member.name, ''), claimed_name, ''),
+        let sql = "SELECT coalesce(nullif(contact.name, ''), former_name, nullif(member.name, ''), claimed_name, ''),
                 coalesce(contact.name != '', 0), is_me,
-                trust IS 'blocked', member.is_walk_up OR contact.is_walk_up IS 1, standing
+                trust IS 'blocked', coalesce(contact.is_walk_up, member.is_walk_up), standing,
+                former_name IS NOT NULL AND trust IN ('stranger', 'blocked')
             FROM member LEFT JOIN contact USING (key) WHERE group_key = ? AND key = ?";
         let found = self.rows(sql, (group, &key), |row| row.try_into())?.pop();
         Ok(match found {
-            Some((name, is_contact, is_me, is_blocked, is_walk_up, Spelt(standing))) => {
-                Member { key, name, is_contact, is_me, is_blocked, is_walk_up, standing, card: None }
-            }
+            Some((name, is_contact, is_me, is_blocked, is_walk_up, Spelt(standing), is_replaced)) => Member {
+                key,
+                name,
+                is_contact,
+                is_me,
+                is_blocked,
+                is_walk_up,
+                is_replaced,
+                standing,
+                card: None,
+            },
             None => Member { key, ..Member::default() },
         })
     }

@@ -18,17 +18,18 @@ mod profile;
 mod queue;
 mod room;
 mod stand_ins;
+mod tidings;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
 pub use contacts::Known;
-pub use family::{Side, Sought};
 use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 use harbor_region::{NodeId, Plan};
 pub use history::Waits;
+pub use members::GroupNames;
 pub use profile::{Profile, Run};
 pub use room::Reserve;
 use room::{Need, Space};

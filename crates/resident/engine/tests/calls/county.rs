@@ -338,6 +338,10 @@ impl County {
         self.apps[who].engine = None;
     }
 
+    pub fn run_sql(&self, who: usize, sql: &str) {
+        self.apps[who].database.1.execute_batch(sql).unwrap();
+    }
+
     /// Whether any of the client's records has these bytes.
     pub fn records_hold(&self, who: usize, bytes: &[u8]) -> bool {
         let sql = "SELECT count(*) > 0 FROM record WHERE instr(value, ?)";
@@ -392,7 +396,7 @@ impl County {
     pub fn forget_own_calls(&mut self, who: usize) {
         self.stop(who);
         let sql = "DELETE FROM record WHERE key >> 56 = 8; DELETE FROM message WHERE call IS NOT NULL";
-        self.apps[who].database.1.execute_batch(sql).unwrap();
+        self.run_sql(who, sql);
     }
 
     pub fn back_up(&mut self, who: usize) -> Base64 {

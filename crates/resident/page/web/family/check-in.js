@@ -42,6 +42,13 @@ export async function showCheckIn(also) {
   const recallNeed = button(t("Did you ask for supplies earlier?"), showNeedBox, "plain");
   let isNeedRecalled = false;
   const unagreed = () => list.chosen().filter((it) => it.consent === "awaits_us");
+  /** Those who have her need, and get no check-in. */
+  const unticked = () =>
+    relatives
+      .filter((it) => it.our_need && it.conversation.consent !== "forbidden")
+      .map((it) => it.conversation)
+      .filter(({ key }) => !list.chosen().some((it) => it.key === key));
+  const others = el("p", { className: "hint" });
   /** @type {Set<string>} Another try repeats none that went. */
   const sent = new Set();
 
@@ -54,14 +61,18 @@ export async function showCheckIn(also) {
       people: Number(count.value) || null,
       replaces_need: replacesNeed.checked && !needBox.hidden,
     };
-    const content = { item: { item, words: words.value.trim() } };
-    const sending = toEach(list.chosen(), async ({ key: contact, consent }) => {
+    const sendOnce = async (/** @type {string} */ contact, /** @type {Item} */ item, words = "") => {
+      const content = { item: { item, words } };
       if (sent.has(contact + JSON.stringify(content))) return;
-      if (consent === "awaits_us") await ask("agree", { contact });
       await ask("send", { contact, label: newLabel(), content });
       sent.add(contact + JSON.stringify(content));
+    };
+    const sending = toEach(list.chosen(), async ({ key: contact, consent }) => {
+      if (consent === "awaits_us") await ask("agree", { contact });
+      await sendOnce(contact, item, words.value.trim());
     });
-    await Promise.all([sending, list.save(also)]);
+    const ending = toEach(item.replaces_need ? unticked() : [], ({ key }) => sendOnce(key, { kind: "need_ended" }));
+    await Promise.all([sending, ending, list.save(also)]);
     await showFamily();
     dialog.close();
   };
@@ -73,6 +84,7 @@ export async function showCheckIn(also) {
       choice(supplies, t("I need supplies")),
     ),
     needBox,
+    others,
     el("fieldset", {}, el("legend", {}, t("Send to")), ...list.elements),
     el("div", { className: "beside" }, field(t("How many of you?"), count)),
     field(t("Words (optional)"), words),
@@ -81,8 +93,10 @@ export async function showCheckIn(also) {
   ];
   const body = form(fields, t("Send"), submit);
   const adjust = () => {
-    const keys = list.chosen().map((it) => it.key);
-    needBox.hidden = !isNeedRecalled && !relatives.some((it) => it.our_need && keys.includes(it.conversation.key));
+    needBox.hidden = !isNeedRecalled && !relatives.some((it) => it.our_need);
+    others.hidden = !replacesNeed.checked || unticked().length === 0;
+    const names = unticked().map(nameOf).join(", ");
+    others.textContent = t("{names} will hear only that your earlier call for supplies is over.", { names });
     recallNeed.hidden = !needBox.hidden;
     const label = supplies.checked ? t("This replaces my earlier call for supplies") : t("I no longer need supplies");
     if (needBox.textContent !== label) fill(needBox, choice(replacesNeed, label));

@@ -13,6 +13,8 @@ export function headline(item) {
     }
     case "ask":
       return t("Are you safe?");
+    case "need_ended":
+      return t("My earlier call for supplies is over");
     case "position":
       return t("Position");
     case "card":
@@ -23,7 +25,7 @@ export function headline(item) {
 /** @param {Item} item */
 export function iconOf(item) {
   if (item.kind === "check_in") return item.needs_supplies ? "box" : "heart";
-  return { ask: "bell", position: "pin", card: "person" }[item.kind];
+  return { ask: "bell", need_ended: "check", position: "pin", card: "person" }[item.kind];
 }
 
 /** @param {number} count */

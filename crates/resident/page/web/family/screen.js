@@ -67,12 +67,15 @@ function askAfter({ key: contact }) {
  * @param {Relative} relative
  * @param {HTMLDialogElement} dialog
  */
-function row({ conversation, heard, check_in, need, our_check_in, asked, is_asking, is_worth_asking }, dialog) {
+function row(relative, dialog) {
+  const { conversation, heard, check_in, emergency, our_check_in, asked, is_asking, is_worth_asking } = relative;
   const open = () => {
     dialog.close();
     openChat(conversation.key);
   };
-  const words = [...new Map([need, check_in, heard].flatMap((it) => (it ? [[it.id, it]] : []))).values()].reverse();
+  // A check-in that is not a need says "I'm safe", and an emergency that is given is later than that.
+  const words = latestFirst([...relative.needs, emergency ?? check_in, heard]);
+  const ours = latestFirst([...relative.our_needs.filter((it) => it.state !== "cancelled"), our_check_in]);
   const mayAsk = conversation.consent !== "forbidden" && (is_worth_asking || !asked);
   const item = el(
     "li",
@@ -86,22 +89,40 @@ function row({ conversation, heard, check_in, need, our_check_in, asked, is_aski
         ? button(t("Answer"), () => showCheckIn(conversation.key), "primary")
         : mayAsk && button(t("Ask"), () => withConsent(conversation, () => askAfter(conversation))),
     ),
-    ...(words.length > 0 ? words.map(theirWord) : [el("p", { className: "said" }, icon("clock"), t("No word yet"))]),
+    relative.is_from_backup &&
+      el("p", { className: "note" }, t("This app was restored from a backup, so this may be out of date. Ask them.")),
+    ...words.map((it) => theirWord(it, relative.is_safe)),
+    words.length === 0 && el("p", { className: "said" }, icon("clock"), t("No word yet")),
     conversation.is_walk_up && el("p", { className: "hint" }, `${t("Walk-up")} · ${t("This is less private")}`),
-    ...[our_check_in, asked].map((it) => it && ourWord(it)),
+    ...[...ours, asked].map((it) => it && ourWord(it)),
   );
   item.dataset.key = `${conversation.key} ${conversation.consent}`;
   return item;
 }
 
-/** @param {Message} message */
-function theirWord(message) {
-  const sign = message.is_emergency ? "alert" : message.item ? iconOf(message.item) : "chat";
+/**
+ * Of those that say the same, it keeps the latest.
+ * @param {(Message | null)[]} messages
+ */
+function latestFirst(messages) {
+  const all = messages.filter((it) => it !== null).sort((a, b) => (a.place < b.place ? 1 : -1));
+  const isLike = (/** @type {Message} */ a, /** @type {Message} */ b) =>
+    summary(a) === summary(b) && a.is_emergency === b.is_emergency && a.item?.kind === b.item?.kind;
+  return all.filter((it, at) => all.findIndex((other) => isLike(it, other)) === at);
+}
+
+/**
+ * @param {Message} message
+ * @param {boolean} isSafe
+ */
+function theirWord(message, isSafe) {
+  const own = message.is_emergency ? "alert" : message.item ? iconOf(message.item) : "chat";
+  const sign = own === "heart" && !isSafe ? "clock" : own;
   return el(
     "p",
     { className: `said ${sign}` },
     icon(sign),
-    el("bdi", {}, summary(message)),
+    el("bdi", {}, summary(message) || (message.is_emergency ? t("Emergency") : t("A message that you deleted"))),
     el("small", {}, ago(message.written_at_ms)),
   );
 }

@@ -8,8 +8,9 @@ import { isolated, locale, t } from "../language.js";
  * Only a contact's name is the resident's own. Any member can give another name, so that one has the start of a key.
  * @param {Member} member
  */
-export function memberName({ key, name, is_contact, is_me }) {
+export function memberName({ key, name, is_contact, is_me, is_replaced }) {
   if (is_me) return t("You");
+  if (is_replaced) return t("{name} (old key)", { name });
   const start = key.slice(0, 6).toUpperCase();
   return is_contact ? name : name ? `~${name} (${start})` : `${t("Unknown")} ${start}`;
 }
@@ -66,8 +67,15 @@ export function partlyDelivered(line) {
 }
 
 /** @param {Group} group */
-export function groupWarning({ is_joined, is_from_backup }) {
+export function groupWarning({ is_joined, is_from_backup, members }) {
   if (!is_joined) return t("You are not in this group, so you can’t write to it. Any member can add you.");
+  const replaced = members.find((it) => it.is_replaced);
+  if (replaced && !is_from_backup) {
+    return t(
+      "This group lists the old key of {name}, which gets nothing that you write. Under Group details, remove it and add the new one.",
+      { name: replaced.name },
+    );
+  }
   return is_from_backup
     ? t(
         "This list of members is from your backup. Until a member confirms it, someone who was removed may get what you write.",

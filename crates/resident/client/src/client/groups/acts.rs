@@ -1,15 +1,16 @@
 //! Making a group, changing its list, and writing to it.
 
-use harbor_bundle::{Class, Instant};
+use harbor_bundle::{Class, Instant, ResidentKey};
 
 use super::MOST_GROUPS;
 use super::list::{Author, Entry, List, MOST_ENTRIES, Piece, Summary, Title, start_of};
 use super::word::{Said, Word};
 use crate::client::Client;
 use crate::seal::{Secret, is_usable};
+use crate::state::Table;
 use crate::{
-    Error, Event, GroupEdit, GroupError, GroupEvent, GroupId, LONGEST_NAME_BYTES, MOST_MEMBERS, Member,
-    MessageId, Post, Storage, Trust,
+    Body, Error, Event, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, LONGEST_NAME_BYTES,
+    MOST_MEMBERS, Member, MessageId, Post, Storage, Trust,
 };
 
 /// The rest of a list's room is for those whom others add meanwhile.
@@ -79,6 +80,26 @@ impl<S: Storage> Client<S> {
             let send = |(to, id)| client.send_to_member(now, replica, to, (id, body.clone(), lifetime));
             copies.into_iter().try_for_each(send)
         })
+    }
+
+    /// Cancels the unconfirmed copies for this key: of every post, or else of those to one group that no node has saved.
+    pub fn stop_posts_to(
+        &mut self,
+        now: Instant,
+        key: &ResidentKey,
+        unsaved_in: Option<GroupId>,
+    ) -> Result<(), Error> {
+        let Some(handle) = self.book.handle_of(key) else { return Ok(()) };
+        for (serial, message) in self.outbox.unexpired(now) {
+            if message.handle == handle
+                && (unsaved_in.is_none() || !message.is_accepted)
+                && let Some(InGroup::Post(group)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
+                && unsaved_in.is_none_or(|it| it == group)
+            {
+                self.cancel(now, message.id)?;
+            }
+        }
+        Ok(())
     }
 
     /// It commits first, so that a removal counts as soon as it has come.

@@ -42,13 +42,14 @@ pub struct Groups {
     replicas: BTreeMap<GroupId, Replica>,
     /// What blocked people have said since the last commit.
     overheard: Vec<(ResidentKey, Said)>,
+    is_device_full: bool,
 }
 
 impl Groups {
     pub fn load<S: Storage>(records: &Records<S>, keys: &[RecordKey]) -> Result<Self, Error> {
         let read = |row| Ok((GroupId::numbered(row), records.get(Table::Group, row)?));
         let replicas = Table::Group.rows(keys).map(read).collect::<Result<_, Error>>()?;
-        Ok(Self { replicas, overheard: Vec::new() })
+        Ok(Self { replicas, ..Self::default() })
     }
 
     /// A block discards this message, but who is in a group is the same for all its members.
@@ -96,9 +97,14 @@ impl<S: Storage> Client<S> {
         self.outbox.unexpired(Instant::ZERO).iter().any(|(_, it)| !it.is_accepted && words.contains(&it.id))
     }
 
+    /// While it is, the words that the app owes its groups wait, so that they take no room from an emergency.
+    pub fn set_device_full(&mut self, is_full: bool) {
+        self.groups.is_device_full = is_full;
+    }
+
     /// Sending would take the identity back from another device, which only the resident may do.
     fn may_keep_up(&self) -> bool {
-        self.link.is_attached() && !self.is_displaced()
+        self.link.is_attached() && !self.is_displaced() && !self.groups.is_device_full
     }
 
     pub(super) fn groups_deadline(&self) -> Option<Instant> {
@@ -230,8 +236,10 @@ impl<S: Storage> Client<S> {
             }
             heard.changes.retain(|it| !matches!(it, GroupChange::Named(_)) || replica.name != before.name);
             let after = replica.view(id, &me);
-            if !client.is_displaced() {
+            if !client.is_displaced() && !client.groups.is_device_full {
                 heard.replies.into_iter().try_for_each(|word| client.say(now, (id, replica), from, word))?;
+            } else if !heard.replies.is_empty() {
+                replica.note_unanswered(now, from);
             }
             ripe.extend(replica.early.take_ripe(&replica.list, &me));
             let by = heard.is_first_hand.then_some(from);
@@ -309,10 +317,10 @@ impl<S: Storage> Client<S> {
             && self.recognize(card)?.is_none()
         {
             let pair = pair_secret(&self.identity, &key).ok_or(Error::UnusableKey)?;
-            let mut conversation = self.meet(card, Trust::Stranger, pair)?;
-            conversation.contact.is_walk_up = member.is_walk_up;
+            let conversation = self.meet(card, Trust::Stranger, pair)?;
             self.events.push(Event::Contact(conversation.contact.clone()));
             self.book.add(conversation);
+            self.hear_of_walk_up(&key, member.is_walk_up)?;
         }
         // Their card was only in a list that an invitation has replaced, and we never wrote to them.
         let Some(handle) = self.book.handle_of(&key) else { return Ok(()) };

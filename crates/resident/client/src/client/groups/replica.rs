@@ -337,6 +337,12 @@ impl Replica {
         self.knows(&key)
     }
 
+    /// They are probed later, and then ask again.
+    pub fn note_unanswered(&mut self, now: Instant, key: ResidentKey) {
+        self.peers.entry(key).or_default().owed.reply = true;
+        self.wake_by(now);
+    }
+
     pub fn note_sent(&mut self, to: ResidentKey, id: MessageId) {
         self.peers.entry(to).or_default().last = Some(id);
     }

@@ -1,0 +1,148 @@
+//! A relative's state changes only by what that relative sends.
+
+use harbor_engine::api::{Command, Content, Item, Relative, State};
+use serde_json::{Value, json};
+
+use crate::county::County;
+use crate::street::{ANA, BEN, CAI, NEED, NO_NEED, SAFE, street};
+
+fn relatives() -> County {
+    let mut street = street();
+    for (who, other) in [(ANA, BEN), (BEN, ANA)] {
+        street.know(who, &[other]);
+        street.order(who, Command::SetFamily { contact: street.apps[other].name.into(), is_family: true });
+    }
+    street
+}
+
+/// As `family` prints it.
+fn row_of_ben(street: &mut County) -> Value {
+    json!(street.relative(ANA, "Ben"))
+}
+
+fn needs(street: &mut County) -> Value {
+    row_of_ben(street)["needs"].as_array().unwrap().iter().map(|it| it["text"].clone()).collect()
+}
+
+fn clear(street: &mut County, who: usize, contact: &str) {
+    street.order(who, Command::Clear { contact: contact.into(), revision: None });
+}
+
+#[test]
+fn an_emergency_outweighs_an_earlier_check_in_even_once_it_is_read_and_cleared() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert_eq!(row_of_ben(&mut street)["is_safe"], true);
+    street.try_send(BEN, "Ana", Content::Emergency("Trapped on the roof".into())).unwrap();
+    street.say(BEN, "Ana", "Blue house");
+    street.order(ANA, Command::MarkRead { contact: "Ben".into(), revision: i64::MAX, in_sight: None });
+    let row = row_of_ben(&mut street);
+    assert_eq!((&row["emergency"]["text"], &row["is_safe"]), (&json!("Trapped on the roof"), &json!(false)));
+    clear(&mut street, ANA, "Ben");
+    let row = row_of_ben(&mut street);
+    assert!(row["emergency"]["is_emergency"] == true && !row.to_string().contains("roof"));
+    street.send_item(BEN, "Ana", SAFE, "");
+    let row = row_of_ben(&mut street);
+    assert_eq!((&row["emergency"], &row["is_safe"]), (&Value::Null, &json!(true)));
+}
+
+#[test]
+fn a_row_from_a_backup_says_so_until_he_checks_in() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", SAFE, "");
+    let backup = street.back_up(ANA);
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    street.restore(ANA, backup);
+    assert_eq!(row_of_ben(&mut street)["is_safe"], false);
+    street.start(ANA);
+    street.run_s(10);
+    street.say(BEN, "Ana", "Good");
+    clear(&mut street, ANA, "Ben");
+    assert_eq!(row_of_ben(&mut street)["is_from_backup"], true);
+    street.send_item(BEN, "Ana", NO_NEED, "");
+    let row = row_of_ben(&mut street);
+    assert_eq!((&row["is_from_backup"], &row["is_safe"]), (&json!(false), &json!(true)));
+}
+
+#[test]
+fn needs_stand_together_and_no_erasure_ends_or_revives_one() {
+    let mut street = relatives();
+    for words in ["insulin", "water", "water"] {
+        street.send_item(BEN, "Ana", NEED, words);
+    }
+    assert_eq!(needs(&mut street), json!(["insulin", "water", "water"]));
+    street.send_item(BEN, "Ana", NO_NEED, "");
+    let message = street.lines_with(ANA, "Ben").pop().unwrap().id;
+    street.order(ANA, Command::Erase { message });
+    assert_eq!(needs(&mut street), json!([]));
+    assert_eq!(street.relative(ANA, "Ben").check_in.unwrap().item, Some(NO_NEED));
+
+    street.send_item(BEN, "Ana", NEED, "oxygen");
+    clear(&mut street, ANA, "Ben");
+    clear(&mut street, BEN, "Ana");
+    assert_eq!((needs(&mut street), street.relative(ANA, "Ben").is_silent), (json!([null]), false));
+    assert!(street.lines_with(ANA, "Ben").is_empty() && street.relative(BEN, "Ana").our_need.is_some());
+}
+
+#[test]
+fn stopping_a_check_in_brings_back_the_one_that_it_replaced_in_its_place() {
+    for is_offline in [false, true] {
+        let mut street = street();
+        street.know(ANA, &[CAI]);
+        street.know(CAI, &[ANA]);
+        street.stop(CAI);
+        is_offline.then(|| street.leave(ANA));
+        street.send_item(ANA, "Cai", SAFE, "At home");
+        street.send_item(ANA, "Cai", SAFE, "At school");
+        street.run_s(600);
+        street.say(ANA, "Cai", "Bring a torch");
+        for _ in 0..3 {
+            let mistake = street.send_item(ANA, "Cai", SAFE, "Oops").id;
+            street.stop(ANA);
+            if is_offline {
+                street.open(ANA)
+            } else {
+                street.start(ANA)
+            }
+            street.stop_sending(ANA, mistake);
+        }
+        street.start(ANA);
+        street.run_s(5);
+        street.stop(ANA);
+        street.start(CAI);
+        street.run_s(5);
+        let lines = street.lines_with(CAI, "Ana");
+        let texts = Vec::from_iter(lines.iter().filter_map(|it| it.text.as_deref()));
+        assert_eq!(texts, ["At school", "Bring a torch"]);
+        assert!(lines.iter().any(|it| it.item == Some(SAFE) && it.travelled_s >= 600));
+        street.start(ANA);
+        street.run_s(5);
+        let states = Vec::from_iter(street.lines_with(ANA, "Cai").iter().map(|it| it.state).take(3));
+        assert_eq!(states, [State::Replaced, State::Delivered, State::Delivered]);
+    }
+}
+
+#[test]
+fn an_older_text_does_not_answer_her_question() {
+    let mut street = relatives();
+    street.leave(BEN);
+    street.say(BEN, "Ana", "The water is rising");
+    street.run_s(900);
+    street.send_item(ANA, "Ben", Item::Ask, "");
+    street.start(BEN);
+    street.run_s(5);
+    assert!(matches!(street.relative(ANA, "Ben"), Relative { heard: Some(_), asked: Some(_), .. }));
+    street.say(BEN, "Ana", "Yes");
+    assert_eq!(street.relative(ANA, "Ben").asked, None);
+}
+
+#[test]
+fn a_check_in_that_never_left_does_not_answer_his_question() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", Item::Ask, "");
+    street.leave(ANA);
+    let answer = street.send_item(ANA, "Ben", SAFE, "").id;
+    assert!(!street.relative(ANA, "Ben").is_asking);
+    street.stop_sending(ANA, answer);
+    assert!(street.relative(ANA, "Ben").is_asking);
+}
