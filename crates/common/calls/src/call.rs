@@ -12,6 +12,9 @@ use crate::{Initials, Mark, Marks, Source, Statement};
 pub const MOST_WORDS: usize = 64;
 /// Further replies reach the caller, and not the other dispatchers.
 pub const MOST_REPLIES: usize = 144;
+/// Signs, claims, and what has become of replies, are no longer than this. They have their own room, which no reply can take.
+const BRIEF_BYTES: usize = 24;
+const MOST_BRIEF: usize = 3 * MOST_REPLIES;
 /// Of one word or reply.
 pub const LARGEST_SEALED_BYTES: usize = 800;
 /// More new keys than a word lives to see.
@@ -65,6 +68,10 @@ pub struct Word {
 pub struct Stop {
     pub desk: NodeId,
     pub gateway: NodeId,
+}
+
+fn is_brief(remark: &[u8]) -> bool {
+    remark.len() <= BRIEF_BYTES
 }
 
 impl Digest {
@@ -160,7 +167,7 @@ impl Call {
         ) -> impl Iterator<Item = T> {
             new.into_iter().take(most.saturating_sub(held))
         }
-        let (news, none) = (theirs.written_out(plan).beyond(self), Word::default());
+        let (news, none) = (theirs.written_out(plan, self).beyond(self), Word::default());
         let is_small = |sealed: &Bytes| sealed.len() <= LARGEST_SEALED_BYTES;
         let (old, new): (Vec<_>, Vec<_>) =
             news.words.into_iter().partition(|(name, _)| self.words.contains_key(name));
@@ -176,10 +183,13 @@ impl Call {
         });
         let (old, new): (Vec<_>, Vec<_>) =
             news.stops.into_iter().partition(|(stop, _)| self.stops.contains_key(stop));
+        let replies = [true, false].into_iter().flat_map(|brief| {
+            let alike = news.replies.iter().filter(move |it| is_small(it) && is_brief(it) == brief);
+            alike.take(self.room_for_remarks(brief)).cloned()
+        });
         Self {
             words: words.filter(|(_, word)| *word != none).collect(),
-            replies: fit(news.replies.into_iter().filter(is_small), self.replies.len(), MOST_REPLIES)
-                .collect(),
+            replies: replies.collect(),
             shown_at: fit(news.shown_at, self.shown_at.len(), MOST_STOPS).collect(),
             stops: old.into_iter().chain(fit(new, self.stops.len(), MOST_STOPS)).collect(),
             is_for_anyone: news.is_for_anyone,
@@ -191,8 +201,11 @@ impl Call {
         self.map_statements(|statement| statement.abbreviated(plan))
     }
 
-    pub(crate) fn written_out(self, plan: &Plan) -> Self {
-        self.map_statements(|statement| statement.written_out(plan))
+    /// The other's plan may still list a dispatcher whom ours has dropped. If she holds the call, what is `known` has her key.
+    pub(crate) fn written_out(self, plan: &Plan, known: &Self) -> Self {
+        let signers = known.words.values().flat_map(|word| &word.statements).filter_map(Statement::key);
+        let keys = plan.region.desks.iter().map(|desk| desk.key).chain(signers);
+        self.map_statements(|statement| statement.written_out(keys.clone()))
     }
 
     fn map_statements(mut self, change: impl Fn(Statement) -> Statement) -> Self {
@@ -225,7 +238,41 @@ impl Call {
     }
 
     pub fn add_sign(&mut self, sign: [u8; SIGN_BYTES]) {
-        self.replies.extend((self.replies.len() < MOST_REPLIES).then(|| Bytes::copy_from_slice(&sign)));
+        self.add_remark(Bytes::copy_from_slice(&sign));
+    }
+
+    /// The words that a gateway says were taken under 0.4.0, and by whom. Nothing proves that, so it settles no word.
+    pub fn claims(&self) -> impl Iterator<Item = (Name, Initials)> {
+        self.replies.iter().filter_map(|it| {
+            let (&word, by) = it.split_first_chunk()?;
+            Some((word, by.try_into().ok()?))
+        })
+    }
+
+    /// The part that has a claim for each take here that no other gateway would believe.
+    pub fn unsigned_takes(&self) -> Self {
+        let claims = self.words.iter().flat_map(|(name, word)| {
+            let unsigned = word.statements.iter().filter(|it| it.is_unsigned());
+            unsigned.flat_map(|it| it.marks.holders()).map(|by| Bytes::from([&name[..], &by].concat()))
+        });
+        Self { replies: claims.collect(), ..Self::default() }
+    }
+
+    /// False if there is no room for it.
+    pub fn add_remark(&mut self, remark: Bytes) -> bool {
+        let has_room = self.room_for_remarks(is_brief(&remark)) > 0;
+        self.replies.extend(has_room.then_some(remark));
+        has_room
+    }
+
+    fn room_for_remarks(&self, brief: bool) -> usize {
+        let most = if brief { MOST_BRIEF } else { MOST_REPLIES };
+        most.saturating_sub(self.replies.iter().filter(|it| is_brief(it) == brief).count())
+    }
+
+    /// It keeps what has become of them, as whoever gets it may have the replies already.
+    pub fn drop_replies(&mut self) {
+        self.replies.retain(|it| is_brief(it));
     }
 
     fn marks_of_words(&self, plan: &Plan) -> impl Iterator<Item = Mark> {

@@ -145,8 +145,15 @@ impl Replica {
 
     /// Joins what may be believed of another gateway's row, and returns what was new.
     pub fn hear(&mut self, from: NodeId, Row { part, extent }: Row, plan: &Plan) -> Call {
-        let credible = self.call.screen(part.clone(), plan, Source::OtherGateway);
-        let row = Row { part: part.written_out(plan), extent };
+        let mut own_stops = part.stops.keys().filter(|stop| stop.gateway == self.me).peekable();
+        let is_first = self.call.words.values().all(|word| word.sealed.is_empty())
+            && (own_stops.peek().is_none() || own_stops.any(|stop| part.shown_at.contains(&stop.desk)));
+        let credible = self.call.screen(
+            part.clone(),
+            plan,
+            if is_first { Source::FirstCopy } else { Source::OtherGateway },
+        );
+        let row = Row { part: part.written_out(plan, &self.call), extent };
         self.has_doubts |= row.part.beyond(&self.call) != credible;
         self.hear_screened(from, &row, &credible)
     }

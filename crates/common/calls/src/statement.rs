@@ -29,6 +29,9 @@ pub enum Source {
     OwnGateway,
     /// For a gateway, a listed dispatcher's app, which is trusted as far.
     OwnApp,
+    /// The gateway from which a mirror, or another gateway of a desk that shows the call, first gets it. With no earlier marks to
+    /// judge by, they trust it as that desk's apps have.
+    FirstCopy,
     OtherGateway,
 }
 
@@ -48,6 +51,10 @@ impl Statement {
         Self { marks, by: Signatory::Key([0; 32]), signature: [[0; 32]; 2] }
     }
 
+    pub(crate) fn is_unsigned(&self) -> bool {
+        self.key() == Some([0; 32])
+    }
+
     /// Whether the plan lists the dispatcher who signed it.
     pub fn is_by_listed(&self, plan: &Plan) -> bool {
         plan.region.desks.iter().any(|desk| self.by == Signatory::Key(desk.key))
@@ -62,9 +69,13 @@ impl Statement {
         }
     }
 
-    pub(crate) fn written_out(self, plan: &Plan) -> Self {
-        let desk = plan.region.desks.iter().find(|desk| self.by == Signatory::Initials(initials(&desk.key)));
-        Self { by: desk.map_or(self.by, |desk| Signatory::Key(desk.key)), ..self }
+    pub(crate) fn key(&self) -> Option<[u8; 32]> {
+        if let Signatory::Key(key) = self.by { Some(key) } else { None }
+    }
+
+    pub(crate) fn written_out(self, mut keys: impl Iterator<Item = [u8; 32]>) -> Self {
+        let key = keys.find(|key| self.by == Signatory::Initials(initials(key)));
+        Self { by: key.map_or(self.by, Signatory::Key), ..self }
     }
 
     /// A thief may have a revoked dispatcher's key. So from afar it can only settle a word that she still holds by the

@@ -345,10 +345,11 @@ impl<D: Disk> Node<D> {
         stranded::copy(now, &mut self.custody, ticket)
     }
 
-    /// Bundles that tell the homes which no IP path reaches who is staying here, for carrying by hand.
-    pub fn notes_by_hand(&mut self, now: Instant) -> Vec<Bundle> {
+    /// Bundles that tell the homes which no IP path reaches who is staying here, and the gateways that `suits`
+    /// of shown calls, for carrying by hand.
+    pub fn notes_by_hand(&mut self, now: Instant, suits: impl Fn(NodeId) -> bool) -> Vec<Bundle> {
         let cx = context!(self, now);
-        Whereabouts::notes_by_hand(cx)
+        [Whereabouts::notes_by_hand(cx), self.apps.calls_by_hand(cx, suits)].concat()
     }
 
     /// The records that began with [`crate::BULLETIN_RECORD`] when the store was opened.

@@ -344,7 +344,8 @@ fn answer<D: Disk>(now: Instant, node: &mut Node<D>, files: &mut Files) {
     if files.wants_offers() {
         let offers = Vec::from_iter(node.stranded(|target| files.suits(target)));
         offers.into_iter().for_each(|(lane, tickets)| files.offer(lane, &tickets));
-        node.notes_by_hand(now).into_iter().for_each(|note| files.offer_note(note));
+        let notes = node.notes_by_hand(now, |target| files.suits(target));
+        notes.into_iter().for_each(|note| files.offer_note(note));
     }
     files.answer(|ticket| node.copy(now, ticket));
 }

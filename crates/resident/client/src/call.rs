@@ -79,6 +79,44 @@ pub struct ShownCall {
     pub may_be_elsewhere: bool,
 }
 
+/// What every dispatcher knows of how a reply has fared. The greatest that any has heard of stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    Sent,
+    Expired,
+    Cancelled,
+}
+
+/// A reply as its call has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShownReply {
+    /// The latest word that its author had. It stands between that and the next.
+    pub call: CallId,
+    /// Names its line.
+    pub pos: u64,
+    /// The replies that stand below it.
+    pub precedes: Vec<u64>,
+    pub by: Option<ResidentKey>,
+    pub words: Body,
+    pub age: Duration,
+    pub fate: Fate,
+    /// Otherwise it has had a line, which may have been erased.
+    pub is_new: bool,
+}
+
+/// A reply in a desk's history, to which an earlier release gave no position.
+pub struct EarlierReply {
+    /// It comes back in [`CallEvent::ReplyPlaced`].
+    pub line: i64,
+    /// The word above it.
+    pub call: CallId,
+    pub label: Option<MessageId>,
+    pub by: Option<ResidentKey>,
+    pub text: String,
+    pub age: Duration,
+    pub fate: Fate,
+}
+
 /// A `desk` is a dispatcher's key in the plan. The caller's plan may lack them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CallEvent {
@@ -117,12 +155,19 @@ pub enum CallEvent {
     Demoted {
         id: MessageId,
     },
-    /// `pos` names its line, which may have been pending or missing. Lines stand in the order in which they are first named.
+    /// `pos` names its line, which may have been pending or missing. A new one goes by its age, but below the word that it
+    /// `answers`, and below the replies that it comes `after`.
     Reply {
         pos: u64,
+        answers: Option<MessageId>,
+        after: Vec<u64>,
         desk: Option<ResidentKey>,
         words: Body,
         age: Duration,
+    },
+    /// These replies were written in this order.
+    RepliesOrdered {
+        positions: Vec<u64>,
     },
     /// The next reply has overtaken this one.
     ReplyPending {
@@ -175,16 +220,28 @@ pub enum CallEvent {
         /// When the latest of them was made, by its dispatcher's clock.
         unix_s: u32,
     },
+    /// Nobody has marked it, but a gateway says that this dispatcher took it under 0.4.0. It still needs a person.
+    Claimed {
+        call: CallId,
+        by: ResidentKey,
+    },
     /// It had been taken or closed, and is new again by no wish of this dispatcher's. It follows `Marked`.
     PutBack {
         call: CallId,
     },
-    /// Only our own reply has a `label`.
-    Replied {
+    /// The client has our reply, which waits for a node. A restore may repeat this.
+    ReplyQueued {
         call: CallId,
-        by: Option<ResidentKey>,
+        pos: u64,
         words: Body,
-        label: Option<MessageId>,
+        label: MessageId,
+    },
+    /// Anyone's reply, whenever its call says something new of it.
+    Replied(Box<ShownReply>),
+    /// The position of an [`EarlierReply`].
+    ReplyPlaced {
+        line: i64,
+        pos: u64,
     },
     /// A node has our reply on disk.
     ReplySaved {

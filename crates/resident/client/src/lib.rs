@@ -33,8 +33,8 @@ mod wire;
 
 pub use body::{Body, BodyError};
 pub use call::{
-    CallDraft, CallEvent, CallId, CallState, LONGEST_CALLER_NAME_BYTES, MOST_WORDS, Mark, ShownCall, Spot,
-    is_about_calls,
+    CallDraft, CallEvent, CallId, CallState, EarlierReply, Fate, LONGEST_CALLER_NAME_BYTES, MOST_WORDS, Mark,
+    ShownCall, ShownReply, Spot, is_about_calls,
 };
 pub use card::{Card, CardError, PrintedCard, safety_number};
 pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, Term, acquaint, enrol};

@@ -123,6 +123,10 @@ by: Array<string>,
  */
 is_mine: boolean,
 /**
+ * It was taken under 0.4.0, by a gateway's word alone. It stays among the new calls, and anyone may take it.
+ */
+is_unconfirmed: boolean,
+/**
  * It is more words for an earlier call.
  */
 is_follow_up: boolean,
@@ -163,7 +167,7 @@ gateway: string | null, gateway_position: Place | null,
  */
 may_be_elsewhere: boolean,
 /**
- * A dispatcher at another desk that does show it.
+ * Another desk that does show it, by its only dispatcher or else by its gateway.
  */
 elsewhere: string | null,
 /**

@@ -99,12 +99,13 @@ export function ownState({ state, call, author, group, overdue }) {
   if (state === "colleagues")
     return { icon: "person", text: author ?? t("Dispatch desk"), meaning: t("Another dispatcher sent it.") };
   const own = state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;
+  if (own && author !== null) return { ...own, text: `${author || t("Dispatch desk")} · ${own.text}` };
   return own && { ...own, text: partlyDelivered(group) ?? own.text };
 }
 
 /** @param {Message} message */
-export function hasFailed({ state, is_resent, is_agreement }) {
-  return ["refused", "expired", "withheld"].includes(state) && !is_resent && !is_agreement;
+export function hasFailed({ state, is_resent, is_agreement, author }) {
+  return ["refused", "expired", "withheld"].includes(state) && !is_resent && !is_agreement && author === null;
 }
 
 /** @param {Message} message */

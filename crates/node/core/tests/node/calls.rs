@@ -110,6 +110,7 @@ fn the_open_calls_of_an_earlier_release_stay_open_and_only_the_untaken_one_moves
     let mut rig = Rig::new(region);
     let [maria, pat] = settle(&mut rig);
     let her = &rig.apps[maria].key().0[..8];
+    let claim = [b"is taken", &her[..4]].concat();
     let mut store =
         Store::open(MemoryDisk::default(), Config { quota_bytes: 1 << 20, seed: 1 }, |_, _| {}).unwrap();
     store.put(&[b"\x09is taken", her, b"\x05taken\x01\x06letter\x05\x00\x3c\x00\x07"].concat()).unwrap();
@@ -133,7 +134,7 @@ fn the_open_calls_of_an_earlier_release_stay_open_and_only_the_untaken_one_moves
         Vec::from_iter(BTreeSet::from_iter(parts))
     };
     assert_eq!(contents(pat, 1), ["new"]);
-    assert_eq!(contents(maria, 0), ["letter", "new", "taken"]);
+    assert_eq!(contents(maria, 0), [&claim[..], b"letter", b"new", b"taken"]);
 }
 
 #[test]

@@ -54,6 +54,10 @@ impl Role {
         Self { identity: Identity::new(secret, NodeId(0)), secret: keys, cipher }
     }
 
+    pub fn call_key(&self) -> [u8; 32] {
+        self.identity.card().key.0
+    }
+
     /// The secret of a caller who has no ticket.
     pub fn hear(&self, public: [u8; 32]) -> Option<Secret> {
         Alias::heard(&self.identity, public).map(|alias| alias.secret)

@@ -54,6 +54,8 @@ pub struct Calls {
     pub must_leave_untaken: bool,
     /// This run has asked the desks what became of its calls of days ago.
     pub has_asked_after_old: bool,
+    /// When this run last asked for its calls because of a letter that it couldn't open.
+    pub asked_for_calls: Option<Instant>,
     /// Only a dispatcher has any. The latest comes first.
     pub roles: Vec<Role>,
     /// Rows of [`Table::Word`] and [`Table::Callers`] together.

@@ -157,6 +157,13 @@ pub enum Remark {
     },
     /// It came so late that a node may have sent a copy to another desk.
     Late,
+    /// The reply with this nonce was not confirmed in its lifetime.
+    Expired([u8; 4]),
+    /// A reply of 0.4.0 or earlier. Its nonce is made from its words, as few who have it still know the one that it was sent with.
+    Retold {
+        reply: Reply,
+        sent_as: Option<[u8; 4]>,
+    },
 }
 
 /// Replies sort in the order in which they were written.
@@ -241,6 +248,15 @@ pub struct Enrolment {
 pub enum Errand {
     /// It may have forgotten some of its calls.
     Forgot,
+    /// It wants only the ticket that it had under an earlier key for calls. It gives no name, as a dispatcher who has gone can read this.
+    Ticket,
+}
+
+/// Follows an [`Enrolled`] and its stamp, if this dispatcher has calls from that mailbox under other keys for calls.
+#[derive(Serialize, Deserialize)]
+pub struct OtherKeys {
+    pub desk: Mailbox,
+    pub keys: Vec<[u8; 32]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

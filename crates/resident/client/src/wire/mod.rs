@@ -21,8 +21,8 @@ use serde::de::DeserializeOwned;
 
 pub use aside::{Aside, Former};
 pub use call::{
-    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Remark, Reply, Retold, ToCaller, ToDispatcher,
-    decode, encode, words_of,
+    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, OtherKeys, Remark, Reply, Retold, ToCaller,
+    ToDispatcher, decode, encode, words_of,
 };
 pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};

@@ -224,7 +224,7 @@ fn the_caller_hears_each_mark_and_reply_once_through_restarts_and_repeats() {
     world.flush();
     let count = |who, is_it: fn(&CallEvent) -> bool| events(&world, who).filter(|event| is_it(event)).count();
     assert_eq!(count(A, |event| matches!(event, CallEvent::Reply { .. })), 2);
-    assert_eq!(count(NIGHT, |event| matches!(event, CallEvent::Replied { label: None, .. })), 2);
+    assert_eq!(count(NIGHT, |event| matches!(event, CallEvent::Replied(_))), 2);
     assert_eq!(count(DAY, |event| matches!(event, CallEvent::ReplyDelivered { .. })), 2);
     assert!(world.kept.is_empty() && events(&world, FAR).next().is_none());
 }
@@ -399,7 +399,7 @@ fn a_colleague_holds_no_place_for_a_reply_of_version_3() {
         (to != A).then(|| world.hand(to, &parcel));
     }
     let replied =
-        |event: &CallEvent| if let CallEvent::Replied { call, .. } = event { Some(*call) } else { None };
+        |event: &CallEvent| if let CallEvent::Replied(reply) = event { Some(reply.call) } else { None };
     let call = events(&world, NIGHT).find_map(replied).unwrap();
     world.move_to(A, Some(HOME));
     world.take_air();

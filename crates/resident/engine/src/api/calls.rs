@@ -29,6 +29,8 @@ pub struct Call {
     pub by: Vec<String>,
     /// This dispatcher is one of them.
     pub is_mine: bool,
+    /// It was taken under 0.4.0, by a gateway's word alone. It stays among the new calls, and anyone may take it.
+    pub is_unconfirmed: bool,
     /// It is more words for an earlier call.
     pub is_follow_up: bool,
     /// For its caller, that call's `id`.
@@ -50,7 +52,7 @@ pub struct Call {
     pub gateway_position: Option<Place>,
     /// It came late or by way of another desk.
     pub may_be_elsewhere: bool,
-    /// A dispatcher at another desk that does show it.
+    /// Another desk that does show it, by its only dispatcher or else by its gateway.
     pub elsewhere: Option<String>,
     /// It is an emergency text to this one device, so no colleague sees it or its marks.
     pub is_unshared: bool,

@@ -39,6 +39,8 @@ impl Engine {
                 .calls_within(CALLERS_MEMORY)?
                 .into_iter()
                 .try_for_each(|(id, call)| self.retell(id, call))?;
+            let (now, replies) = (self.now, self.store.earlier_replies(CALLERS_MEMORY)?);
+            self.resident()?.0.place_earlier_replies(now, replies)?;
             self.store.reopen_merely_read(Draft::DEFAULT_LIFETIME)?;
             // The clock may have been set while the app was closed.
             self.store.note_clock_gone_back(Duration::ZERO)?;
@@ -227,7 +229,7 @@ impl Engine {
         let (me, mut changes) = (self.viewer()?.0.key, Vec::new());
         for &id in messages {
             let call = self.received_call(id)?;
-            let others = call.by.len().saturating_sub(usize::from(call.is_mine));
+            let others = call.by.len().saturating_sub(usize::from(call.is_mine || call.is_unconfirmed));
             let is_no_change =
                 call.stage == mark.into() && (mark != Mark::Taken || call.is_mine && others == 0);
             let may_replace = others == 0 || take_over.is_some_and(|seen| call.marked_revision <= seen);

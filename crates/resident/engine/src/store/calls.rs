@@ -1,5 +1,7 @@
 //! Writes what the client says of calls into the history.
 
+mod replies;
+
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
@@ -15,7 +17,7 @@ use crate::api::{Call, Label, Mark, Message, Place, Stage, State};
 use crate::{party, places};
 
 /// Two words of one moment may be dated this far apart.
-const ROUNDING_MS: i64 = 2;
+pub(super) const ROUNDING_MS: i64 = 2;
 
 impl Store {
     pub(super) fn record_call(&self, event: &CallEvent, revisions: &mut Revisions) -> rusqlite::Result<()> {
@@ -35,7 +37,8 @@ impl Store {
                 let sql =
                     "UPDATE message SET at_ms = at_ms - ?2, written_at_ms = written_at_ms - ?2 WHERE id = ?1";
                 self.run(sql, (id, ms_of(*age)))?;
-                self.put_by_date(&party::DISPATCH, id)
+                self.put_by_date(&party::DISPATCH, id)?;
+                self.put_above_later_replies(id)
             }
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
@@ -44,10 +47,12 @@ impl Store {
             &CallEvent::ShownElsewhere { id, desk } => {
                 self.advance_call(id, CallState::Shown, Some(desk), revisions)
             }
-            &CallEvent::Reply { pos, desk, ref words, age } => {
+            &CallEvent::Reply { pos, answers, ref after, desk, ref words, age } => {
                 let id = self.put_reply_line(pos, State::Received, revisions)?;
-                self.fill_reply(id, words, Some(age), desk)
+                self.fill_reply(id, words, Some(age), desk)?;
+                self.place_heard_reply(id, age, answers, after)
             }
+            CallEvent::RepliesOrdered { positions } => self.order_heard_replies(positions, revisions),
             CallEvent::ReplyPending { pos } => {
                 self.put_reply_line(*pos, self.kind_of_reply_gap()?, revisions).map(drop)
             }
@@ -80,7 +85,7 @@ impl Store {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
                 revisions.take();
                 self.edit_call(id, |call| {
-                    (call.may_be_elsewhere, call.elsewhere) = (true, self.dispatcher(desk))
+                    (call.may_be_elsewhere, call.elsewhere) = (true, self.desk_of(desk))
                 })
             }
             &CallEvent::Placed { call, gateway, position } => {
@@ -89,6 +94,14 @@ impl Store {
                 self.edit_call(id, |call| {
                     (call.gateway, call.gateway_position) = self.gateway(gateway).unzip();
                     call.position = self.place(position);
+                })
+            }
+            CallEvent::Claimed { call, by } => {
+                let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
+                revisions.take();
+                self.edit_call(id, |call| {
+                    (call.stage, call.by, call.is_unconfirmed) =
+                        (Stage::Taken, Vec::from_iter(self.dispatcher(by)), true)
                 })
             }
             CallEvent::PutBack { call } => {
@@ -112,13 +125,11 @@ impl Store {
                     WHERE id = ?1 AND handled_at_ms - ?2 > 1000";
                 self.run(sql, (id, 1000 * i64::from(*unix_s)))
             }
-            CallEvent::Replied { call, by, words, label } => {
-                let Some((_, caller)) = self.line_of(*call)? else { return Ok(()) };
-                let (line, state) =
-                    label.map_or((Line::Notice, State::Colleagues), |id| (Line::Ours(id), State::Waiting));
-                let id = self.put(&caller, line, state, revisions.take())?;
-                self.fill_reply(id, words, None, by.filter(|_| label.is_none()))
+            &CallEvent::ReplyQueued { call, pos, ref words, label } => {
+                self.put_own_reply(call, pos, words, label, revisions)
             }
+            CallEvent::Replied(reply) => self.put_shown_reply(reply, revisions),
+            &CallEvent::ReplyPlaced { line, pos } => self.give_position(line, pos),
             CallEvent::ReplySaved { label } => self.advance(*label, State::Saved, None, revisions),
             CallEvent::ReplyExpired { label } => self.advance(*label, State::Expired, None, revisions),
             CallEvent::ReplyDelivered { label } => self.advance(*label, State::Delivered, None, revisions),
@@ -251,8 +262,15 @@ impl Store {
         let by = by.iter().filter_map(|key| self.dispatcher(key)).collect();
         let revision = revisions.take();
         self.edit_call(id, |call| {
-            *call =
-                Call { stage, by, is_mine, is_with_holder: false, marked_revision: revision, ..call.clone() }
+            *call = Call {
+                stage,
+                by,
+                is_mine,
+                is_unconfirmed: false,
+                is_with_holder: false,
+                marked_revision: revision,
+                ..call.clone()
+            }
         })?;
         let holder = if mark == Mark::Taken { 1 + u8::from(is_mine) } else { 0 };
         let sql =
@@ -289,7 +307,7 @@ impl Store {
     }
 
     /// A reply travels as an emergency, but asks for no help.
-    fn fill_reply(
+    pub(super) fn fill_reply(
         &self,
         id: i64,
         words: &Body,
@@ -319,16 +337,16 @@ impl Store {
     }
 
     /// The call's message, and its conversation.
-    fn line_of(&self, call: CallId) -> rusqlite::Result<Option<(i64, ResidentKey)>> {
+    pub(super) fn line_of(&self, call: CallId) -> rusqlite::Result<Option<(i64, ResidentKey)>> {
         let sql = "SELECT id, unhex(contact) FROM message WHERE call_id = ?";
         Ok(self.rows(sql, [call.0.cast_signed()], |row| Ok((row.get(0)?, ResidentKey(row.get(1)?))))?.pop())
     }
 
-    fn profile_key(&self) -> rusqlite::Result<Option<ResidentKey>> {
+    pub(super) fn profile_key(&self) -> rusqlite::Result<Option<ResidentKey>> {
         Ok(self.profile()?.identity.map(|identity| identity.card().key))
     }
 
-    fn dispatcher(&self, key: &ResidentKey) -> Option<String> {
+    pub(super) fn dispatcher(&self, key: &ResidentKey) -> Option<String> {
         self.plan
             .borrow()
             .as_ref()?
@@ -337,6 +355,16 @@ impl Store {
             .iter()
             .find(|desk| desk.key == key.0)
             .map(|desk| desk.name.clone())
+    }
+
+    /// A call says only which desk shows it, so one with several dispatchers goes by its gateway.
+    fn desk_of(&self, key: &ResidentKey) -> Option<String> {
+        let plan = self.plan.borrow().clone()?;
+        let desk = plan.region.desks.iter().find(|desk| desk.key == key.0)?;
+        match plan.region.desks.iter().any(|other| other.home == desk.home && other.key != desk.key) {
+            true => Some(self.gateway(desk.home)?.0),
+            false => Some(desk.name.clone()),
+        }
     }
 
     fn place(&self, spot: Option<Spot>) -> Option<Place> {
@@ -363,6 +391,6 @@ fn one_line(name: &str) -> String {
     name.replace(char::is_control, " ").trim().to_owned()
 }
 
-fn ms_of(age: Duration) -> i64 {
+pub(super) fn ms_of(age: Duration) -> i64 {
     i64::try_from(age.as_millis()).unwrap_or(i64::MAX).min(1000 * i64::from(u32::MAX))
 }

@@ -116,7 +116,7 @@ impl Store {
                 (SELECT id {OLDEST_OPEN}),
                 (SELECT count(*) FROM message INDEXED BY message_failed
                     WHERE contact = key AND state IN ('refused', 'expired', 'withheld') AND NOT is_resent
-                        AND NOT is_agreement)
+                        AND NOT is_agreement AND author IS NULL)
             FROM (SELECT ?1 AS key), (SELECT count(*) AS count, id AS first, min({PLACE})
                 FROM message INDEXED BY message_unread WHERE {THREAD} = ?1 AND is_unread) AS unread"
         );

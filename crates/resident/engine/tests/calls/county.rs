@@ -269,6 +269,24 @@ impl County {
         running.into_iter().for_each(|who| self.start(who));
     }
 
+    /// Takes a USB stick from one node to another.
+    pub fn carry(&mut self, from: usize, to: usize) {
+        use harbor_file::{Input, Output};
+        self.ask_of_stick(from, Input::Export { to: self.plan.region.nodes[to].name.clone(), all: false });
+        while let Output::File { contents, .. } =
+            self.ask_of_stick(from, Input::Next(harbor_bundle::Lane::Bulk))
+        {
+            self.ask_of_stick(to, Input::Import(contents));
+        }
+        self.run_s(5);
+    }
+
+    fn ask_of_stick(&mut self, node: usize, input: harbor_file::Input) -> harbor_file::Output {
+        self.give(node, Input::File(harbor_file::Request::Here(input)));
+        self.run_s(1);
+        self.nodes[node].stack.as_mut().unwrap().poll_file_answer().unwrap()
+    }
+
     /// How many emergencies can't leave a node, and where the oldest is bound.
     pub fn stuck_at(&mut self, node: usize) -> Option<(u64, String)> {
         let stuck = self.nodes[node].stack.as_mut().unwrap().stuck_emergency(self.now)?;
@@ -390,6 +408,15 @@ impl County {
             .execute("DELETE FROM record WHERE key >> 56 BETWEEN 20 AND 31 OR key = (12 << 56) + 3", [])
             .unwrap();
         self.open(who);
+    }
+
+    /// Restarts a desk's app with its replies as 0.5.0 stored them.
+    pub fn forget_positions(&mut self, who: usize) {
+        self.stop(who);
+        let sql = "UPDATE message SET pos = NULL;
+            UPDATE message SET state = 'colleagues', written_at_ms = at_ms WHERE author IS NOT NULL";
+        self.apps[who].database.1.execute_batch(sql).unwrap();
+        self.start(who);
     }
 
     /// As if its folder had been put back unnoticed, from before any call.

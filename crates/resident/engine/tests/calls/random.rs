@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::county::*;
+use crate::replies::{cancel, lines};
 
 const STEPS: usize = 60;
 
@@ -62,7 +63,8 @@ impl Shift {
             }
             (8..10, Some(call)) => {
                 let words = format!("{} {number:03}", county.apps[dispatcher].name);
-                county.reply(dispatcher, &call, &words);
+                let reply = county.reply(dispatcher, &call, &words);
+                number.is_multiple_of(3).then(|| cancel(county, dispatcher, &reply));
             }
             (10, Some(_)) => county.touch(dispatcher),
             (11..13, _) => county.stop(anyone),
@@ -98,6 +100,31 @@ impl Shift {
             let stage = county.stage(*caller, words).unwrap();
             let has_it = county.shown(last, words).is_some() || self.restored.contains(&last);
             assert!(has_it || matches!(stage, Stage::Taken | Stage::Closed), "{words} is {stage:?}");
+        }
+    }
+
+    /// Of the lines that two desks both have, they have each once, in the same order, and with the same time and fate.
+    fn check_that_desks_read_one_story(&mut self) {
+        for (_, words) in &self.calls {
+            let county = &mut self.county;
+            let showing =
+                Vec::from_iter(self.dispatchers.iter().filter(|&&who| county.shown(who, words).is_some()));
+            let threads = Vec::from_iter(showing.into_iter().map(|&who| lines(county, who, words)));
+            for pair in threads.windows(2) {
+                let [ours, theirs] = [(0, 1), (1, 0)].map(|(one, other)| {
+                    Vec::from_iter(pair[one].iter().filter(|line| {
+                        line.text.is_some() && pair[other].iter().any(|it| it.text == line.text)
+                    }))
+                });
+                let [our_story, their_story] = [&ours, &theirs].map(|lines| {
+                    Vec::from_iter(lines.iter().map(|it| (&it.text, it.state == State::Cancelled)))
+                });
+                assert_eq!(our_story, their_story);
+                assert!(
+                    ours.iter().zip(theirs).all(|(a, b)| a.written_at_ms.abs_diff(b.written_at_ms) < 2000),
+                    "{words}"
+                );
+            }
         }
     }
 
@@ -149,5 +176,6 @@ fn no_call_is_left_with_nobody_and_all_come_to_see_the_same() {
         (0..STEPS).for_each(|number| shift.step(number));
         shift.check_that_no_call_is_with_nobody();
         shift.check_that_all_agree();
+        shift.check_that_desks_read_one_story();
     }
 }

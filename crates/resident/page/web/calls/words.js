@@ -75,7 +75,7 @@ export function leading(calls) {
  * @param {Message[]} messages
  */
 export function holders(messages) {
-  const taken = messages.flatMap(({ call }) => (call?.stage === "taken" ? [call] : []));
+  const taken = messages.flatMap(({ call }) => (call?.stage === "taken" && !call.is_unconfirmed ? [call] : []));
   const [isTaken, isMine] = [taken.length > 0, taken.some((call) => call.is_mine)];
   const hasNewWords = isTaken && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
   const names = [...new Set(taken.flatMap((call) => call.by))];
@@ -88,6 +88,9 @@ export function holders(messages) {
 export function standing(messages) {
   const { isTaken, isMine, hasNewWords, names } = holders(messages);
   if (names.length > 1) return t("Taken twice: {names}", { names: names.join(", ") });
+  const claimant = messages.find(({ call }) => call?.is_unconfirmed)?.call?.by[0];
+  if (!isTaken && claimant)
+    return `${t("New")} · ${t("Taken by {name}", { name: t("{name} (unconfirmed)", { name: claimant }) })}`;
   if (!isTaken) return t("New");
   const holder = isMine ? t("Yours") : t("Taken by {name}", { name: names[0] ?? t("Unknown") });
   return hasNewWords ? `${t("New")} · ${holder}` : holder;

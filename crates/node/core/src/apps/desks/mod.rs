@@ -3,9 +3,10 @@
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
 //! with it, and `peers` the other gateways and the mirror. `moving` finds a person for each call that needs one, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
-//! `kin` brings together those that may be parts of one.
+//! `kin` brings together those that may be parts of one, and `carried` puts them on a USB stick.
 
 mod callers;
+mod carried;
 mod earlier;
 mod kin;
 mod moving;
@@ -24,7 +25,7 @@ use harbor_region::{Desk, NodeId};
 use harbor_store::{Disk, Key, Mark};
 
 use super::Apps;
-use super::calls::dispatcher;
+use super::calls::{dispatcher, has_left_island};
 use crate::context::Context;
 use callers::Callers;
 use peers::Peers;
@@ -136,11 +137,15 @@ impl Desks {
         self.peers.send(cx, &self.table);
     }
 
-    /// A desk's calls are at its home, and wherever its dispatchers work.
+    /// A desk's calls are at its home, and wherever its dispatchers work. A mirror sees to that for a gateway that it has lost.
     fn follow_dispatchers<D>(&mut self, cx: &Context<D>, name: Name) {
-        let Some(entry) = self.table.get(name).filter(|it| it.is_member() && it.is_current(cx)) else {
+        let Some(entry) = self.table.get(name).filter(|it| it.is_current(cx)) else { return };
+        let gateways = || entry.call().stops.keys().map(|stop| stop.gateway);
+        let is_lost = |node| cx.routes.graph().plan().key(node).is_none() || !cx.routes.reaches(node);
+        if !(entry.is_member() || gateways().all(is_lost) || gateways().any(|node| has_left_island(cx, node)))
+        {
             return;
-        };
+        }
         let shown_at = &entry.call().shown_at;
         let places = self.places.iter().copied().filter(|stop| shown_at.contains(&stop.desk));
         let stops =

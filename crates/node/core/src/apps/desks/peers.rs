@@ -57,6 +57,8 @@ pub enum Note {
     AskAfter(Untaken),
     /// From an heir, to which a note for this gateway has come. Radios tell a far node of no such loss.
     Gone(NodeId),
+    /// A call's whole [`Row`], which has come by hand.
+    Carried(Name, Bytes),
 }
 
 #[derive(Default)]
@@ -133,13 +135,16 @@ impl<D> harbor_sync::Table<Name> for Shared<'_, '_, D> {
         if self.way != Way::Link {
             replica.owed_to(self.peer)?;
         }
-        let Row { part, extent } = replica.row_for(self.peer);
-        let mut row = Row { part: part.abbreviated(self.cx.routes.graph().plan()), extent };
-        let encode = |row: &Row| postcard::to_allocvec(row).ok().filter(|it| it.len() <= LARGEST_ROW_BYTES);
-        let whole = encode(&row);
-        row.part.replies.clear();
-        whole.or_else(|| encode(&row)).map(Bytes::from)
+        encode_row(self.cx, replica.row_for(self.peer))
     }
+}
+
+pub fn encode_row<D>(cx: &Context<D>, Row { part, extent }: Row) -> Option<Bytes> {
+    let mut row = Row { part: part.abbreviated(cx.routes.graph().plan()), extent };
+    let encode = |row: &Row| postcard::to_allocvec(row).ok().filter(|it| it.len() <= LARGEST_ROW_BYTES);
+    let whole = encode(&row);
+    row.part.drop_replies();
+    whole.or_else(|| encode(&row)).map(Bytes::from)
 }
 
 /// An heir if it can be, as that is where other gateways turn when this one has gone.
@@ -347,14 +352,17 @@ pub fn send<D: Disk>(cx: &mut Context<D>, node: NodeId, way: Way, note: &Note) -
         ),
         Way::Calm => (Route::to(node), HEAD_START),
     };
-    let sealed = postcard::to_extend(&(cx.me, note), vec![DESK_NOTE_V1]).expect("a note always encodes");
-    // No heir keeps a note with this hint.
-    let (to, lifetime) = (Mailbox { home: node, hint: 1 }, Lifetime::at_least(NOTE_LIFE));
-    let envelope = Envelope { to, kind: Kind::Note, lifetime, sealed: sealed.into() };
+    let envelope = envelope(cx, node, Lifetime::at_least(NOTE_LIFE), note);
     let id = envelope.id();
     cx.custody.take_in(cx.now, Bundle { envelope, route, age }, || true)?;
     cx.tally.count("desk_notes");
     Some(id)
+}
+
+pub fn envelope<D>(cx: &Context<D>, node: NodeId, lifetime: Lifetime, note: &Note) -> Envelope {
+    let sealed = postcard::to_extend(&(cx.me, note), vec![DESK_NOTE_V1]).expect("a note always encodes");
+    // No heir keeps a note with this hint.
+    Envelope { to: Mailbox { home: node, hint: 1 }, kind: Kind::Note, lifetime, sealed: sealed.into() }
 }
 
 impl Desks {
@@ -363,7 +371,7 @@ impl Desks {
         let mut notes: Vec<(NodeId, Note)> = post::take(cx, Topic::Calls);
         for (to, note) in std::mem::take(&mut cx.changes.desk_notes) {
             match postcard::from_bytes(&note) {
-                Ok(note @ (_, Note::AskAfter(_))) => notes.push(note),
+                Ok(note @ (_, Note::AskAfter(_) | Note::Carried(..))) => notes.push(note),
                 Ok(note) if to == cx.me => notes.push(note),
                 Ok((from, Note::Sync { .. }))
                     if from != cx.me && cx.routes.graph().plan().key(from).is_some() =>
@@ -388,6 +396,7 @@ impl Desks {
                 }
                 Note::Gone(_) => {}
                 Note::AskAfter(call) => self.answer_for(cx, call),
+                Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row),
             }
         }
     }
@@ -409,21 +418,30 @@ impl Desks {
             }
         }
         for (name, row) in heard.rows.into_iter().filter_map(|(name, row)| Some((name, row?))) {
-            match postcard::from_bytes::<Row>(&row) {
-                Ok(_) if table.get(name).is_none() && !table.has_room(false) => {
-                    // With no acknowledgement, its sender goes on seeing to it.
-                    return cx.tally.drop("too_many_open_calls");
-                }
-                Ok(row) => {
-                    let name = table.open(cx, name, &row.part);
-                    table.edit(cx, name, |replica| replica.hear(peer, row, cx.routes.graph().plan()));
-                    table.touch(name);
-                }
-                Err(_) => cx.tally.drop("malformed_note"),
+            if !hear_row(cx, table, peer, name, &row) {
+                // With no acknowledgement, its sender goes on seeing to it.
+                return;
             }
         }
         table.save(cx);
         let mark = cx.custody.store_mut().mark();
         peers.acknowledgements.extend(heard.acknowledgement.map(|message| (mark, peer, way, message)));
     }
+}
+
+/// False if there is no room for it.
+fn hear_row<D>(cx: &mut Context<D>, table: &mut Table, peer: NodeId, name: Name, row: &[u8]) -> bool {
+    match postcard::from_bytes::<Row>(row) {
+        Ok(_) if table.get(name).is_none() && !table.has_room(false) => {
+            cx.tally.drop("too_many_open_calls");
+            return false;
+        }
+        Ok(row) => {
+            let name = table.open(cx, name, &row.part);
+            table.edit(cx, name, |replica| replica.hear(peer, row, cx.routes.graph().plan()));
+            table.touch(name);
+        }
+        Err(_) => cx.tally.drop("malformed_note"),
+    }
+    true
 }

@@ -139,6 +139,7 @@ impl Table {
     ) -> Name {
         let name = self.open(cx, name, call);
         self.edit(cx, name, |replica| replica.adopt(call, mirrors));
+        self.edit(cx, name, |replica| replica.change(&call.unsigned_takes()));
         if let Some(entry) = self.entries.get_mut(&name).filter(|entry| is_owed || entry.is_open) {
             entry.rests_until = cx.now + DESKS_TIME;
             entry.replica.compare();

@@ -103,8 +103,7 @@ impl<S: Storage> Client<S> {
         sealed: Bytes,
         age: Option<Duration>,
     ) -> harbor_calls::Call {
-        let age_s = age.map(|age| age.as_secs().try_into().unwrap_or(u32::MAX));
-        let unix_s = age_s.map(|age_s| self.reckoned_s(now).saturating_sub(age_s));
+        let unix_s = age.map(|age| self.reckoned_s_before(now, age));
         harbor_calls::Call::of_word(name_of(id), Word { sealed: [sealed].into(), unix_s, ..Word::default() })
     }
 
@@ -137,13 +136,17 @@ impl<S: Storage> Client<S> {
             self.calls.sync.doubted.entry(word).or_insert(doubted);
         }
         if self.is_own_call(opened.id) {
-            // A dispatcher who calls needs somebody else, just as if she had put it back.
-            let mut marks = Marks::default();
-            marks.set(self.initials(), Mark::New, 0);
-            part.join(&self.signed(word, marks));
+            part.join(&self.declined(word));
         } else {
             part.shown_at.insert(here);
         }
+    }
+
+    /// A dispatcher who calls needs somebody else, just as if she had put it back.
+    pub(super) fn declined(&self, word: Name) -> harbor_calls::Call {
+        let mut marks = Marks::default();
+        marks.set(self.initials(), Mark::New, 0);
+        self.signed(word, marks)
     }
 
     pub(super) fn is_own_call(&self, id: CallId) -> bool {

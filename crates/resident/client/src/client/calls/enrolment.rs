@@ -10,7 +10,7 @@ use harbor_region::NodeKind;
 use super::{Arrived, Client, ENROLMENT, Stop, TO_CALLER};
 use crate::seal::{Alias, Grant, Key, Secret, pair_secret};
 use crate::state::{FORMER_ROW, REGISTRATION_ROW, Registration, Table};
-use crate::wire::{self, CallHeader, Enrolled, Enrolment, Errand, ReturnAddress};
+use crate::wire::{self, CallHeader, Enrolled, Enrolment, Errand, OtherKeys, ReturnAddress};
 use crate::{CallEvent, Discard, Error, LONGEST_CALLER_NAME_BYTES, Purpose, Storage};
 
 /// Between looks for a cheap way to the desks, on average. A radio node's apps must not all choose one moment.
@@ -19,6 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(2 * 3600);
 const REPEAT_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// With a longer wait than this the radios have better things to carry.
 const CALM_WAIT: Duration = Duration::from_secs(10);
+/// Anyone can send an app a letter that it can't open, so it asks about those no more often than this.
+const ASKING_GAP: Duration = Duration::from_secs(600);
 /// Two for each key for calls. Each costs a forged reply one decryption.
 const MOST_FORMER: usize = 64;
 
@@ -82,12 +84,18 @@ impl<S: Storage> Client<S> {
         now: Instant,
         former_key: Option<[u8; 32]>,
     ) -> Result<(), Error> {
-        let (mut former, grant) = (self.former_secrets(now)?, self.registration()?.grant);
+        let grant = self.registration()?.grant;
         let is_former = |key: &[u8; 32]| Some(*key) != self.call_key();
         let keys = former_key.into_iter().chain(grant.map(|(key, _)| key)).filter(is_former);
         let aliases = keys.filter_map(|key| self.alias_under(key)).map(|alias| alias.secret);
         let ticket = grant.filter(|(key, _)| is_former(key)).map(|(_, grant)| grant.secret());
-        for secret in aliases.chain(ticket) {
+        self.add_former_secrets(now, aliases.chain(ticket).collect()).map(drop)
+    }
+
+    /// True if they have changed.
+    fn add_former_secrets(&mut self, now: Instant, secrets: Vec<Secret>) -> Result<bool, Error> {
+        let mut former = self.former_secrets(now)?;
+        for secret in secrets {
             let print = |secret: &Secret| -> [u8; 16] { secret.tag(b"print", &[]) };
             if former.iter().all(|(_, it)| print(it) != print(&secret)) {
                 former.push((self.readings(now).counted + super::caller::MEMORY, secret));
@@ -95,10 +103,11 @@ impl<S: Storage> Client<S> {
         }
         former.drain(..former.len().saturating_sub(MOST_FORMER));
         let stored: Vec<(Instant, Secret)> = self.records.get_or_default(Table::Dispatch, FORMER_ROW)?;
-        if wire::encode(&former) != wire::encode(&stored) {
+        let has_changed = wire::encode(&former) != wire::encode(&stored);
+        if has_changed {
             self.records.put(Table::Dispatch, FORMER_ROW, &former);
         }
-        Ok(())
+        Ok(has_changed)
     }
 
     pub(super) fn return_address(&self) -> Vec<u8> {
@@ -142,13 +151,29 @@ impl<S: Storage> Client<S> {
             }
             Outlook::NoPath => false,
         };
-        if is_cheap && self.calls.enrol_at.is_some_and(|at| at - now <= 2 * LOOK_EVERY) {
+        // A restored app may have an open call, which only this brings back.
+        let is_pressing = self.was_restored() && !self.registration()?.is_confirmed;
+        if (is_cheap || is_pressing) && self.calls.enrol_at.is_some_and(|at| at - now <= 2 * LOOK_EVERY) {
             self.calls.enrol_at = Some(now + REPEAT_AFTER);
             let desks = self.desks_to_tell()?;
             self.note_told()?;
             self.enrol_with(desks, Kind::Receipt, self.was_restored().then_some(Errand::Forgot))?;
         }
         Ok(())
+    }
+
+    /// A desk has written under a secret that this app lacks. It may have lost that with a call, by going back in time.
+    pub(super) fn ask_for_lost_secrets(&mut self, now: Instant) -> Result<(), Error> {
+        let registration = self.registration()?;
+        let is_due = self.calls.asked_for_calls.is_none_or(|at| now - at >= ASKING_GAP);
+        if !is_due || !self.can_call() || !self.was_restored() && self.is_enrolled(&registration) {
+            return Ok(());
+        }
+        self.calls.asked_for_calls = Some(now);
+        // Nodes would take the same question, and its answer, for repeats.
+        let stamp_ms = self.fresh_stamp_ms(now, registration.stamp_ms);
+        self.put_registration(&Registration { stamp_ms, ..registration });
+        self.enrol_with(self.desks_to_tell()?, Kind::UrgentReceipt, Some(Errand::Forgot))
     }
 
     fn note_told(&mut self) -> Result<Registration, Error> {
@@ -170,14 +195,24 @@ impl<S: Storage> Client<S> {
         errand: Option<Errand>,
     ) -> Result<(), Error> {
         let Some(alias) = self.alias_for_desks() else { return Ok(()) };
+        self.enrol_as(&alias, Vec::from_iter(desks), kind, errand)
+    }
+
+    fn enrol_as(
+        &mut self,
+        alias: &Alias,
+        desks: Vec<Mailbox>,
+        kind: Kind,
+        errand: Option<Errand>,
+    ) -> Result<(), Error> {
         let Registration { name, stamp_ms, .. } = self.registration()?;
-        let enrolment = Enrolment { stamp_ms, name };
+        let enrolment =
+            Enrolment { stamp_ms, name: if errand == Some(Errand::Ticket) { String::new() } else { name } };
         let plain =
             [self.return_address(), wire::encode(&enrolment), errand.iter().flat_map(wire::encode).collect()]
                 .concat();
         let header = CallHeader::Enrolment(alias.public).encode();
         let sealed = Key::derive(&alias.secret, ENROLMENT).seal_loose(&header, 0, &plain);
-        let desks = Vec::from_iter(desks);
         self.note_holders(&desks)?;
         for to in desks {
             self.stats.spend(Purpose::Enrolment, sealed.len());
@@ -199,18 +234,24 @@ impl<S: Storage> Client<S> {
         let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
         // Nodes take an answer that they have carried before for a repeat, so it has the stamp, which a restore changes.
         let stamp_ms = enrolment.stamp_ms;
-        let enrolled = (self.note_enrolment(role, &secret, to, enrolment)?, stamp_ms as u16);
+        let enrolment = Some(enrolment).filter(|_| errand != Some(Errand::Ticket));
+        let mut answer = wire::encode(&(self.note_enrolment(role, &secret, to, enrolment)?, stamp_ms as u16));
         if errand == Some(Errand::Forgot) {
+            let (desk, keys) = (self.card().mailbox(), self.other_keys_of(to, role)?);
+            if !keys.is_empty() {
+                answer.extend(wire::encode(&OtherKeys { desk, keys }));
+            }
             self.note_forgetful(to, super::earlier_by(arrived.now, arrived.delivery.age), stamp_ms)?;
         }
         self.repeat_marks(arrived.now, to, errand == Some(Errand::Forgot))?;
-        let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
-            &CallHeader::Enrolled.encode(),
-            0,
-            &wire::encode(&enrolled),
-        );
+        let sealed = Key::derive(&secret, TO_CALLER).seal_loose(&CallHeader::Enrolled.encode(), 0, &answer);
         self.stats.spend(Purpose::Enrolment, sealed.len());
-        self.post(Envelope { to, kind: Kind::Receipt, lifetime: Lifetime::DEFAULT, sealed }, None);
+        let kind = match arrived.delivery.urgent && errand.is_some() {
+            _ if sealed.len() > Kind::Receipt.largest_sealed_bytes() => Kind::Emergency,
+            true => Kind::UrgentReceipt,
+            false => Kind::Receipt,
+        };
+        self.post(Envelope { to, kind, lifetime: Lifetime::DEFAULT, sealed }, None);
         Ok(())
     }
 
@@ -219,12 +260,14 @@ impl<S: Storage> Client<S> {
         role: usize,
         secret: &Secret,
         mailbox: Mailbox,
-        enrolment: Enrolment,
+        enrolment: Option<Enrolment>,
     ) -> Result<Enrolled, Error> {
-        let name = cut_short(&enrolment.name).to_owned();
+        let name = enrolment.as_ref().map_or("", |it| cut_short(&it.name)).to_owned();
         let (ticket, mut was_awaited) = (self.calls.roles[role].ticket_for(secret, mailbox), false);
         let is_theirs = self.edit_caller(role, mailbox, ticket.0, Some(secret), |caller| {
-            if caller.name.is_none() || enrolment.stamp_ms > caller.stamp_ms {
+            if let Some(enrolment) =
+                enrolment.filter(|it| caller.name.is_none() || it.stamp_ms > caller.stamp_ms)
+            {
                 (caller.name, caller.stamp_ms) = (Some(name.clone()), enrolment.stamp_ms);
                 was_awaited = std::mem::take(&mut caller.is_awaited);
             }
@@ -239,9 +282,26 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn receive_enrolled(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
-        let key = Key::derive(&self.alias_for_desks().ok_or(Discard::Unopened)?.secret, TO_CALLER);
-        let plain = key.open_loose(arrived.header, 0, arrived.sealed).ok_or(Discard::Unopened)?;
-        Ok(self.note_enrolled(wire::decode(&plain)?)?)
+        let open =
+            |secret: &Secret| Key::derive(secret, TO_CALLER).open_loose(arrived.header, 0, arrived.sealed);
+        let mut regained = Vec::new();
+        if let Some(plain) = self.alias_for_desks().and_then(|alias| open(&alias.secret)) {
+            self.note_enrolled(wire::decode(&plain)?)?;
+            if let Ok((.., OtherKeys { desk, keys })) = wire::decode::<(Enrolled, u16, _)>(&plain) {
+                for alias in Vec::from_iter(keys.into_iter().filter_map(|key| self.alias_under(key))) {
+                    self.enrol_as(&alias, vec![desk], Kind::UrgentReceipt, Some(Errand::Ticket))?;
+                    regained.push(alias.secret);
+                }
+            }
+        } else {
+            let plain = self.former_secrets(arrived.now)?.iter().find_map(|(_, secret)| open(secret));
+            let Enrolled { grant, .. } = wire::decode(&plain.ok_or(Discard::Unopened)?)?;
+            regained.extend(grant.map(|grant| grant.secret()));
+        }
+        if self.add_former_secrets(arrived.now, regained)? {
+            self.tell_node(ToNode::Reconsider);
+        }
+        Ok(())
     }
 
     fn note_enrolled(&mut self, Enrolled { grant, name }: Enrolled) -> Result<(), Error> {
@@ -265,7 +325,7 @@ impl<S: Storage> Client<S> {
     fn note_grant(&mut self, registration: &mut Registration, grant: Option<([u8; 32], Grant)>) {
         if grant.is_some()
             && std::mem::replace(&mut registration.grant, grant) != grant
-            && self.was_restored()
+            && (self.was_restored() || self.calls.asked_for_calls.is_some())
         {
             // A restored app may have declined the replies to a call that it had made with this ticket.
             self.tell_node(ToNode::Reconsider);
@@ -284,7 +344,12 @@ pub fn enrol<S: Storage>(
     let Registration { name, stamp_ms, .. } = app.note_told()?;
     let enrolment = Enrolment { stamp_ms, name };
     for mut desk in desks.into_iter().filter(|desk| desk.is_dispatcher()) {
-        app.note_enrolled(desk.note_enrolment(0, &alias.secret, app.card().mailbox(), enrolment.clone())?)?;
+        app.note_enrolled(desk.note_enrolment(
+            0,
+            &alias.secret,
+            app.card().mailbox(),
+            Some(enrolment.clone()),
+        )?)?;
     }
     app.drive(now)
 }

@@ -11,7 +11,7 @@ use harbor_region::NodeId;
 use super::{Arrived, Client, Stop};
 use crate::seal::Secret;
 use crate::state::{Letter, Table};
-use crate::wire::CallHeader;
+use crate::wire::{CallHeader, Remark};
 use crate::{CallEvent, Discard, Error, MessageId, Purpose, Storage};
 
 const FRESH: Duration = Duration::from_secs(3600);
@@ -52,6 +52,7 @@ impl<S: Storage> Client<S> {
 
     fn submit_letter(&mut self, now: Instant, row: u64, Letter { envelope, sent, is_saved, .. }: Letter) {
         self.calls.unsaved_letters.insert(envelope.id(), row);
+        self.forget_release(envelope.id());
         let seen_at = self.caller_seen_at(now, envelope.to).ok().flatten();
         self.tell_node(ToNode::Submit(Submit {
             request: None,
@@ -112,11 +113,13 @@ impl<S: Storage> Client<S> {
     }
 
     /// Nodes let go of an expired letter by themselves.
-    pub(super) fn expire_letters(&mut self, counted: Instant) -> Result<(), Error> {
+    pub(super) fn expire_letters(&mut self, now: Instant) -> Result<(), Error> {
+        let counted = self.readings(now).counted;
         while let Some(&(_, row)) = self.calls.letters.first().filter(|(expiry, _)| *expiry <= counted) {
             self.calls.letters.pop_first();
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));
+            self.share_fate(now, row, Remark::Expired)?;
             self.forget_letter(row);
         }
         if self.calls.letters.is_empty() {
@@ -160,12 +163,16 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// Nodes let go of it too, at the next attachment if not now.
     pub(super) fn drop_letter(&mut self, row: u64) -> Result<(), Error> {
+        self.stop_submitting(row).map(|bundle| self.release(bundle))
+    }
+
+    pub(super) fn stop_submitting(&mut self, row: u64) -> Result<BundleId, Error> {
         let letter: Letter = self.records.get(Table::Letter, row)?;
         self.forget_letter(row);
         self.calls.letters.remove(&(letter.expiry(), row));
         self.calls.unsaved_letters.remove(&letter.envelope.id());
-        self.tell_node(ToNode::Release(letter.envelope.id()));
-        Ok(())
+        Ok(letter.envelope.id())
     }
 }

@@ -2,13 +2,14 @@
 //!
 //! A resident's side is in `caller`, `sealing`, `progress`, `replies` and `overdue`, and what goes ahead of a call in `enrolment`.
 //! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
-//! same as her gateway's in `syncing` and `kin`, and `showing` turns it into events. She works a call in `marking` and `replying`, and
+//! same as her gateway's in `syncing` and `kin`, and `showing` and `thread` turn it into events. She works a call in `marking` and `replying`, and
 //! `letters` carry that to the caller. `recalling` gives a restored caller her calls back.
 
 mod caller;
 mod desk;
 #[cfg(test)]
 mod earlier_desk;
+mod earlier_replies;
 mod enrolment;
 mod kin;
 mod letters;
@@ -26,6 +27,7 @@ mod secrets;
 mod showing;
 mod syncing;
 mod table;
+mod thread;
 mod upgrading;
 
 use std::sync::Arc;
@@ -203,13 +205,18 @@ impl<S: Storage> Client<S> {
         if self.plan.is_some() {
             self.pursue_calls(now);
             self.leave_untaken();
+            self.expire_letters(now)?;
         }
-        self.drive_syncing(now)?;
-        self.expire_letters(self.readings(now).counted)
+        self.drive_syncing(now)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
-        let letter = self.calls.letters.first().map(|&(expiry, _)| expiry + self.guessed_time());
+        let letter = self
+            .calls
+            .letters
+            .first()
+            .filter(|_| self.plan.is_some())
+            .map(|&(expiry, _)| expiry + self.guessed_time());
         let others = [letter, self.calls.sync.deadline(), self.calls.enrol_at, self.calls.next_label]
             .into_iter()
             .flatten();

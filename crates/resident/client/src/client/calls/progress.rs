@@ -245,7 +245,10 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn receive_from_desk(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
-        let FromDesk { sealing, secret, plain } = self.open_from_desk(arrived)?.ok_or(Discard::Unopened)?;
+        let Some(FromDesk { sealing, secret, plain }) = self.open_from_desk(arrived)? else {
+            self.ask_for_lost_secrets(arrived.now)?;
+            return Err(Discard::Unopened.into());
+        };
         let (hint, word): ([u8; 2], ToCaller) = wire::decode(&plain)?;
         let id = word.call().or(sealing.map(|(id, _)| id)).ok_or(Discard::Malformed)?;
         let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
@@ -255,17 +258,17 @@ impl<S: Storage> Client<S> {
         let said = match &word {
             ToCaller::SaidBefore { reply: Reply { by, nonce, unix_s, words, .. }, after, .. } => {
                 let (desk, written) = (self.dispatcher(*by), Written::Whole((*unix_s).into()));
-                Some(Said { desk, nonce: u32::from_be_bytes(*nonce), after, written, words })
+                Some(Said { desk, nonce: *nonce, after, written, words })
             }
             ToCaller::Said { nonce, after, written, words, .. } => {
-                Some(Said { desk, nonce: u32::from_be_bytes(*nonce), after, written: date(written), words })
+                Some(Said { desk, nonce: *nonce, after, written: date(written), words })
             }
             ToCaller::Reply { nonce, written, words, .. } => {
                 let was_shown =
                     self.calls.own.values().any(|it| it.replies.contains(&Print::of(arrived.tag)));
                 (!was_shown).then_some(Said {
                     desk,
-                    nonce: *nonce,
+                    nonce: nonce.to_be_bytes(),
                     after: &[],
                     written: date(written),
                     words,
@@ -313,7 +316,7 @@ impl<S: Storage> Client<S> {
             client.note_marks(now, call, desk, &word);
             client.review_pursuit(now, call);
         });
-        Ok(said.iter().try_for_each(|said| self.show_reply(arrived, said))?)
+        Ok(said.iter().try_for_each(|said| self.show_reply(arrived, id, said))?)
     }
 
     fn note_shown(&mut self, now: Instant, call: &mut OwnCall, desk: Option<ResidentKey>) {

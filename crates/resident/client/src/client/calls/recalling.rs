@@ -21,6 +21,8 @@ use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Stora
 
 /// Desks return only a mailbox's latest few.
 const MOST_ERASED: usize = 1024;
+/// As many as fit an emergency beside a ticket and the longest name.
+const MOST_KEYS: usize = 8;
 
 impl<S: Storage> Client<S> {
     /// An app that enrols anew may have lost what it had heard of its calls, or with `has_forgotten` those too.
@@ -64,6 +66,17 @@ impl<S: Storage> Client<S> {
             after.push((word, nonce));
         }
         Ok(())
+    }
+
+    /// The keys for calls of this mailbox's latest words, but for this role's. A backup may be older than any of them.
+    pub(super) fn other_keys_of(&self, mailbox: Mailbox, role: usize) -> Result<Vec<[u8; 32]>, Error> {
+        let mut keys = Vec::new();
+        for word in self.words_from(mailbox)?.iter().rev() {
+            let opened = self.sealing_of(word)?.and_then(|sealed| self.open_call(&sealed).ok());
+            let key = opened.filter(|it| it.role != role).map(|it| self.calls.roles[it.role].call_key());
+            keys.extend(key.filter(|key| !keys.contains(key) && keys.len() < MOST_KEYS));
+        }
+        Ok(keys)
     }
 
     /// The one that is under the secret with which it was shown.

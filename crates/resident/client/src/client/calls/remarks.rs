@@ -1,20 +1,19 @@
 //! What dispatchers keep with a call besides its marks. A remark is sealed so that only they can read or make one.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_calls::{Call, DESKS_TIME, MOST_REPLIES};
+use harbor_calls::{Call, DESKS_TIME};
 
 use super::Client;
 use super::retelling::Twins;
 use super::table::{Kept, name_of};
-use crate::wire::{self, Remark, Reply};
+use crate::wire::{self, Remark};
 use crate::{CallEvent, CallId, Error, Storage};
 
 pub(super) fn print_of(sealed: &[u8]) -> [u8; 8] {
-    sealed.first_chunk().copied().unwrap_or_default()
+    std::array::from_fn(|place| sealed.get(place).copied().unwrap_or(0))
 }
 
 impl<S: Storage> Client<S> {
@@ -34,9 +33,10 @@ impl<S: Storage> Client<S> {
 
     /// This app made it, and so need not read it.
     pub(super) fn add_remark(&self, kept: &mut Kept, remark: &Remark) {
-        if let Some(sealed) = self.seal_remark(remark).filter(|_| kept.call.replies.len() < MOST_REPLIES) {
+        if let Some(sealed) = self.seal_remark(remark)
+            && kept.call.add_remark(sealed.clone())
+        {
             kept.read.insert(print_of(&sealed));
-            kept.call.replies.insert(sealed);
         }
     }
 
@@ -57,49 +57,34 @@ impl<S: Storage> Client<S> {
         twins: &[Twins],
     ) -> Result<(), Error> {
         let unread = kept.call.replies.iter().filter(|sealed| !kept.read.contains(&print_of(sealed)));
-        let mut remarks = Vec::from_iter(unread.filter_map(|it| Some((self.open_remark(it)?, print_of(it)))));
-        remarks.sort();
-        for (mut remark, print) in remarks {
-            if let Remark::Said(Reply { word, .. }) | Remark::Holds { word, .. } = &mut remark
-                && let Some(twin) = twins.iter().find_map(|twins| twins.other_than(*word))
-                && self.shown_word(name_of(*word))?.is_none()
-            {
-                *word = twin;
-            }
+        let mut has_replies = false;
+        for (remark, print) in
+            Vec::from_iter(unread.filter_map(|it| Some((self.open_remark(it)?, print_of(it)))))
+        {
             match remark {
-                Remark::Said(Reply { word, .. }) | Remark::Holds { word, .. }
-                    if self.shown_word(name_of(word))?.is_none() =>
-                {
-                    continue;
+                Remark::Holds { word, unix_s } => {
+                    let Some(call) = self.shown_as(word, twins)? else { continue };
+                    if Duration::from_secs(self.reckoned_s(now).abs_diff(unix_s).into()) < DESKS_TIME {
+                        self.tell(CallEvent::WithHolder { call });
+                    }
+                    kept.read.insert(print);
                 }
-                Remark::Said(Reply { ref words, .. }) if super::await_model(words).is_err() => continue,
-                Remark::Said(Reply { word, by, words, .. }) => {
-                    let (by, words) = (self.dispatcher(by), wire::words_of(words));
-                    self.tell(CallEvent::Replied { call: word, by, words, label: None })
+                Remark::Late => _ = kept.read.insert(print),
+                Remark::Said(_) | Remark::Retold { .. } | Remark::Unsaid(_) | Remark::Expired(_) => {
+                    has_replies = true
                 }
-                Remark::Holds { word, unix_s }
-                    if Duration::from_secs(self.reckoned_s(now).abs_diff(unix_s).into()) < DESKS_TIME =>
-                {
-                    self.tell(CallEvent::WithHolder { call: word })
-                }
-                Remark::Holds { .. } | Remark::Unsaid(_) | Remark::Late => {}
             }
-            kept.read.insert(print);
         }
-        Ok(())
+        if has_replies { self.show_replies(now, kept, twins, &[]) } else { Ok(()) }
     }
 
-    /// The replies in the calls that have these words, but for those that were cancelled. The oldest comes first.
-    pub(super) fn replies_beside(&self, words: impl Iterator<Item = CallId>) -> Result<Vec<Reply>, Error> {
-        let names = words.map(|word| self.call_for(name_of(word), None));
-        let mut remarks = BTreeSet::new();
-        for name in names.collect::<Result<BTreeSet<_>, _>>()? {
-            remarks.extend(self.kept(name)?.call.replies.iter().filter_map(|it| self.open_remark(it)));
+    /// The id under which this app has shown a word, if it has.
+    pub(super) fn shown_as(&self, word: CallId, twins: &[Twins]) -> Result<Option<CallId>, Error> {
+        for id in [word].into_iter().chain(twins.iter().find_map(|twins| twins.other_than(word))) {
+            if self.shown_word(name_of(id))?.is_some() {
+                return Ok(Some(id));
+            }
         }
-        let standing = remarks.iter().filter_map(|remark| match remark {
-            Remark::Said(reply) if !remarks.contains(&Remark::Unsaid(reply.nonce)) => Some(reply.clone()),
-            _ => None,
-        });
-        Ok(standing.collect())
+        Ok(None)
     }
 }

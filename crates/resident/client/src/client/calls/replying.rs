@@ -7,9 +7,10 @@
 use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
+use super::replies::pos_of;
 use super::table::{Shown, name_of};
 use crate::state::{Letter, Table};
-use crate::wire::{Remark, Reply, ToCaller, Written};
+use crate::wire::{self, Remark, Reply, ToCaller, Written};
 use crate::{Body, CallEvent, CallId, Draft, Error, Event, MessageId, Storage};
 
 /// As many as fit an emergency beside the longest words.
@@ -45,7 +46,7 @@ impl<S: Storage> Client<S> {
         };
         let letter = self.write_to_caller(now, &shown, Kind::Emergency, &said, Some(label));
         self.keep_reply(letter, Reply { rank, unix_s, nonce, word: call, by: me, words: packed });
-        self.tell(CallEvent::Replied { call, by: Some(self.card().key), words, label: Some(label) });
+        self.tell(CallEvent::ReplyQueued { call, pos: pos_of(nonce), words, label });
         Ok(())
     }
 
@@ -72,8 +73,23 @@ impl<S: Storage> Client<S> {
 
     /// The letter in this row has left this device.
     pub(super) fn share_reply(&mut self, now: Instant, letter: u64) -> Result<(), Error> {
-        let reply = self.calls.replies.get(&letter).cloned();
-        reply.map_or(Ok(()), |reply| self.remark(now, reply.word, &Remark::Said(reply)))
+        match self.calls.replies.get(&letter).cloned() {
+            Some(reply) if !self.is_shared(&reply)? => self.remark(now, reply.word, &Remark::Said(reply)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whoever has the reply in this letter must hear what has become of it.
+    pub(super) fn share_fate(
+        &mut self,
+        now: Instant,
+        letter: u64,
+        fate: fn([u8; 4]) -> Remark,
+    ) -> Result<(), Error> {
+        match self.calls.replies.get(&letter) {
+            Some(reply) if self.is_shared(reply)? => self.remark(now, reply.word, &fate(reply.nonce)),
+            _ => Ok(()),
+        }
     }
 
     /// Stops sending a reply. False if it is settled already.
@@ -89,10 +105,8 @@ impl<S: Storage> Client<S> {
                 let unsaid = ToCaller::Unsaid { home: self.card().home, call: word, nonce };
                 self.write_to_caller(now, &shown, Kind::Emergency, &unsaid, None);
             }
-            if is_saved {
-                self.remark(now, word, &Remark::Unsaid(nonce))?;
-            }
         }
+        self.share_fate(now, row, Remark::Unsaid)?;
         self.drop_letter(row)?;
         self.events.push(Event::Cancelled { id: label });
         Ok(true)
@@ -101,8 +115,20 @@ impl<S: Storage> Client<S> {
     /// A reply that was waiting in a backup may have been sent or cancelled since.
     pub(super) fn withhold_replies(&mut self) -> Result<(), Error> {
         for (row, Letter { label, .. }) in self.reply_letters()?.into_iter().filter(|(_, it)| !it.is_saved) {
+            // A line from an earlier release has yet to get the position by which its call would know it.
+            if let Some((Reply { word, nonce, words, .. }, label)) =
+                self.calls.replies.get(&row).cloned().zip(label)
+            {
+                self.tell(CallEvent::ReplyQueued {
+                    call: word,
+                    pos: pos_of(nonce),
+                    words: wire::words_of(words),
+                    label,
+                });
+            }
             self.events.staged.extend(label.map(|id| Event::Withheld { id }));
-            self.drop_letter(row)?;
+            // If a node has saved it since, it must go on.
+            self.stop_submitting(row)?;
         }
         Ok(())
     }

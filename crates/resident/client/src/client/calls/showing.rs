@@ -46,6 +46,9 @@ impl<S: Storage> Client<S> {
         for (age, name, opened) in unshown {
             // All of a call's words are one caller's, under whichever key each came.
             let caller = shown.iter().find(|(_, it)| it.mailbox == opened.mailbox).map(|(_, it)| it.caller);
+            if self.is_own_call(opened.id) && kept.call.words[&name].statements.is_empty() {
+                kept.call.join(&self.declined(name));
+            }
             self.sign_call(&mut kept.call, &opened);
             shown.push((name, self.show_word(now, &kept.call, &opened, (age, cause), caller)?));
         }
@@ -59,6 +62,13 @@ impl<S: Storage> Client<S> {
         for (place, (name, mut word)) in shown.into_iter().enumerate() {
             let (before, is_new) = (word.told.clone(), place >= known);
             self.tell_changes(&kept.call, name, &mut word, cause != Cause::Deed);
+            let claim =
+                kept.call.claims().find(|&(claimed, _)| claimed == name && word.told.marks.is_empty());
+            if let Some(by) = claim.and_then(|(_, by)| self.dispatcher(by))
+                && kept.read.insert(name)
+            {
+                self.tell(CallEvent::Claimed { call: word.id, by });
+            }
             // Her own call has reached no desk by reaching her.
             if !self.is_own_call(word.id) || word.told.mark != Mark::New {
                 kept.call.shown_at.insert(self.own_desk());
@@ -175,7 +185,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// Unix time as colleagues can agree on it, though one's own clock be wrong.
-    fn reckoned(&self, now: Instant) -> Instant {
+    pub(super) fn reckoned(&self, now: Instant) -> Instant {
         // What the last gateway's clock read misses any time that the app has been closed since.
         match self.link.is_attached() {
             true => self.true_time(now).unwrap_or_else(|| self.gateways_wall(now)),
@@ -185,6 +195,10 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn reckoned_s(&self, now: Instant) -> u32 {
         (self.reckoned(now) - Instant::ZERO).as_secs().try_into().unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn reckoned_s_before(&self, now: Instant, age: Duration) -> u32 {
+        self.reckoned_s(now).saturating_sub(age.as_secs().try_into().unwrap_or(u32::MAX))
     }
 
     pub(super) fn age_of_word(

@@ -9,13 +9,14 @@ use harbor_region::{Desk, NodeId};
 use serde::Deserialize;
 
 use super::caller::MEMORY;
+use super::earlier_replies::UNDATED;
 use super::remarks::print_of;
 use super::table::{Cause, Kept, Shown, Told, name_of};
 use super::{Arrived, Client, Stop, TO_CALLER, earlier_by};
 use crate::seal::{Key, Print, Secret, TAG_BYTES};
 use crate::state::{Letter, Table};
 use crate::wire::{self, CallHeader, Fix, Reply, ToCaller, ToDispatcher};
-use crate::{CallEvent, CallId, Discard, Error, Mark, Storage};
+use crate::{CallId, Discard, Error, Mark, Storage};
 
 /// Between the header of a shared call and the call: a tag, its sender's mailbox, an age and two flags.
 const SHARING_BYTES: usize = TAG_BYTES + 10;
@@ -61,7 +62,7 @@ impl<S: Storage> Client<S> {
         letters
             .into_iter()
             .zip(0..)
-            .try_for_each(|((row, letter), rank)| self.upgrade_letter(now, row, &letter, rank))
+            .try_for_each(|((row, letter), rank)| self.upgrade_letter(row, &letter, rank))
     }
 
     fn upgrade_word(&mut self, now: Instant, id: CallId, copy: Option<CallCopy>) -> Result<(), Error> {
@@ -104,7 +105,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// Gateways now move and share calls, and later replies must list an unconfirmed one.
-    fn upgrade_letter(&mut self, now: Instant, row: u64, letter: &Letter, rank: u32) -> Result<(), Error> {
+    fn upgrade_letter(&mut self, row: u64, letter: &Letter, rank: u32) -> Result<(), Error> {
         let mut sealed = &letter.envelope.sealed[..];
         if matches!(CallHeader::take_letter(&mut sealed), None | Some(CallHeader::Shared)) {
             return self.drop_letter(row);
@@ -114,7 +115,7 @@ impl<S: Storage> Client<S> {
         if let Some(plain) = self.words_from(letter.envelope.to)?.into_iter().find_map(open)
             && let Ok((_, ToCaller::Said { call, nonce, words, .. })) = wire::decode::<([u8; 2], _)>(&plain)
         {
-            let (unix_s, by) = (self.reckoned_s(now), self.initials());
+            let (unix_s, by) = (UNDATED, self.initials());
             self.keep_reply(row, Reply { rank, unix_s, nonce, word: call, by, words });
         }
         Ok(())
@@ -148,23 +149,19 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn receive_earlier_letter(
         &mut self,
-        Arrived { now, tag, .. }: Arrived<'_>,
+        arrived: Arrived<'_>,
         from: &Desk,
         word: ToDispatcher,
     ) -> Result<(), Stop> {
-        let (ToDispatcher::Said { call, words, .. } | ToDispatcher::Replied { call, words, .. }) = word
-        else {
-            return Ok(self.join_letter(now, word).map(drop)?);
-        };
-        super::await_model(&words)?;
-        // Its sender repeats it until the call has come.
-        let mut kept = self.kept(self.word_at_desk(call).map_err(|_| Discard::Stale)?.0)?;
-        if kept.read.insert(print_of(&wire::encode(&Print::of(tag)))) {
-            let (by, words) = (Some(ResidentKey(from.key)), wire::words_of(words));
-            self.tell(CallEvent::Replied { call, by, words, label: None });
-            self.put_kept(&kept);
+        match word {
+            ToDispatcher::Said { call, nonce, words } => {
+                self.receive_earlier_reply(arrived, from, (call, Some(nonce), words))
+            }
+            ToDispatcher::Replied { call, words, .. } => {
+                self.receive_earlier_reply(arrived, from, (call, None, words))
+            }
+            word => Ok(self.join_letter(arrived.now, word).map(drop)?),
         }
-        Ok(())
     }
 
     /// Anyone may hand a desk a call, so who shared it is no matter. They let go of it when they were upgraded.
