@@ -26,7 +26,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let options = Options { full_stores: args.full_stores, limits: args.max, ..Options::default() };
+    let options = Options {
+        full_stores: args.full_stores,
+        calls_may_wait: true,
+        limits: args.max,
+        ..Options::default()
+    };
     let report = check_folder(&Scenario::load(&args.scenario)?, &args.out, options)?;
     say!("{}", if args.json { report.to_json().to_string() } else { report.to_string() })?;
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -26,7 +26,7 @@ pub struct Args {
 /// A broken promise is shown on the page. It is `harbor check` that fails on one.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = Scenario::load(&args.scenario)?;
-    let options = Options { full_stores: args.full_stores, ..Options::default() };
+    let options = Options { full_stores: args.full_stores, calls_may_wait: true, ..Options::default() };
     let check = check_folder(&scenario, &args.out, options)?;
     let page = harbor_report::page(&scenario, &Summary::load(&args.out)?, &check)?;
     let path = args.to.unwrap_or_else(|| args.out.join("report.html"));

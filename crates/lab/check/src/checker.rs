@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::backups::Backups;
 use crate::fault::{Fault, Findings};
-use crate::ledger::{Entry, Ledger, Micros, clearly_before, describe_place, micros};
+use crate::ledger::{Entry, Ledger, Micros, NEVER, clearly_before, describe_place, micros};
 use crate::recipient::{Conversation, Mark, Sight};
 use crate::sender::{Answer, SenderRules};
 use crate::{Figures, Limit, Report, Unfinished};
@@ -25,6 +25,8 @@ pub struct Options {
     pub put_back: Vec<ResidentId>,
     /// These residents' devices have their clocks set wrong, either way, so their apps may call a message overdue early.
     pub wrong_clocks: Vec<ResidentId>,
+    /// The scenario may end while a call has no way to a desk, or even to a node. It is then only unshown.
+    pub calls_may_wait: bool,
     pub limits: Vec<Limit>,
 }
 
@@ -180,14 +182,15 @@ impl<'a> Checker<'a> {
         // Sorting the entries voids this index, and the sorts need the room.
         self.ledger.by_id = Default::default();
         let unfinished = self.judge_length(ended);
-        // A run that was stopped never wrote the rest of its timeline's messages.
+        // A run that was stopped never wrote the rest of its timeline's messages, calls and alerts.
+        [&mut self.ledger.calls, &mut self.ledger.alerts].into_iter().for_each(|it| it.end_at(ended));
         self.ledger.entries.retain(|entry| entry.sent <= ended || entry.is_answered());
         self.judge_conversations(ended);
         for entry in &self.ledger.entries {
             self.rules_for(entry).conclude(entry, ended, &mut self.findings);
         }
         if unfinished.is_none() {
-            self.ledger.calls.require_readers(&mut self.findings);
+            self.ledger.calls.require_readers(self.options.calls_may_wait, &mut self.findings);
             self.ledger.groups.conclude(&mut self.findings);
         }
         let figures = Figures::of(self.scenario, &self.ledger, summary);
@@ -197,8 +200,12 @@ impl<'a> Checker<'a> {
 
     /// A run that stops early, or does nothing, would otherwise keep every promise.
     fn judge_length(&mut self, ended: Micros) -> Option<Unfinished> {
-        let Ledger { entries, last_step, end, .. } = &self.ledger;
-        let due = *if entries.iter().all(Entry::is_settled) { last_step } else { end };
+        let Ledger { entries, calls, alerts, plans, last_step, end, .. } = &self.ledger;
+        let is_over = entries.iter().all(Entry::is_settled)
+            && calls.iter().all(|call| call.first_shown != NEVER)
+            && !alerts.waits_of_all(self.scenario).contains(&NEVER)
+            && plans.is_empty();
+        let due = *if is_over { last_step } else { end };
         if ended < due {
             return Some(Unfinished { ended_s: ended as f64 / 1e6, due_s: due as f64 / 1e6 });
         }

@@ -27,7 +27,7 @@ pub struct Figures {
     pub trips: Vec<Trip>,
     /// Each call, until some desk showed it.
     pub calls: Vec<Trip>,
-    /// For each class that has any, the most urgent first.
+    /// For each sort that has any, the most urgent first.
     pub unshown: Vec<Unshown>,
 }
 
@@ -132,17 +132,13 @@ impl Figures {
             sent_s: seconds(entry.sent) as f32,
             wait_s: seconds(wait(entry, entry.shown)) as f32,
         };
-        // A run that was stopped never made the rest of its timeline's calls and alerts.
-        let was_made = |sent: Micros| seconds(sent) <= summary.ended_s;
-        let calls = || ledger.calls.iter().filter(|call| was_made(call.sent));
-        let alerts = ledger.alerts.iter().filter(|alert| was_made(alert.sent)).count();
-        let alerted =
-            groups.get("alert").into_iter().flatten().take(alerts * islands.len().saturating_sub(1));
+        let calls = || ledger.calls.iter();
         let notices = [
             (Sort::Call, calls().map(|call| call.wait(call.first_shown)).collect()),
             (Sort::Answer, calls().map(|call| call.wait(call.answered)).collect()),
-            (Sort::Alert, alerted.copied().collect()),
+            (Sort::Alert, groups.get("alert").cloned().unwrap_or_default()),
         ];
+        let unshown = unshown(ledger, &notices);
         let calls = calls().map(|call| Trip {
             from: scenario.residents[call.from.index()].home,
             to: scenario.residents[call.from.index()].home,
@@ -163,7 +159,7 @@ impl Figures {
                 .filter(|entry| !entry.is_refused() && !entry.is_superseded() && !is_abuse(entry))
                 .map(trip)
                 .collect(),
-            unshown: unshown(ledger),
+            unshown,
         }
     }
 
@@ -183,16 +179,24 @@ impl Figures {
     }
 }
 
-fn unshown(ledger: &Ledger) -> Vec<Unshown> {
+fn unshown(ledger: &Ledger, notices: &[(Sort, Vec<Micros>)]) -> Vec<Unshown> {
+    let notices = notices.iter().filter(|(sort, _)| *sort != Sort::Answer).map(|(sort, waits)| Unshown {
+        sort: *sort,
+        count: waits.iter().filter(|&&wait| wait == NEVER).count() as u64,
+        of: waits.len() as u64,
+    });
     let count = |class| {
         let is_owed = |entry: &&Entry| {
             !(entry.is_oversize || entry.is_superseded() || class == Class::Bulk && entry.is_refused())
         };
         let owed = ledger.entries.iter().filter(|entry| entry.class == class).filter(is_owed);
         let count = owed.clone().filter(|entry| entry.shown == NEVER).count() as u64;
-        (count > 0).then(|| Unshown { class, count, of: owed.count() as u64 })
+        Unshown { sort: Sort::Message(class), count, of: owed.count() as u64 }
     };
-    [Class::Emergency, Class::Normal, Class::Bulk].into_iter().filter_map(count).collect()
+    notices
+        .chain([Class::Emergency, Class::Normal, Class::Bulk].map(count))
+        .filter(|it| it.count > 0)
+        .collect()
 }
 
 fn costs(summary: &Summary) -> impl Iterator<Item = (&'static str, f64)> {

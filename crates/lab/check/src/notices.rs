@@ -89,12 +89,18 @@ impl Notices {
             .for_each(|seen| seen.1 = true);
     }
 
-    /// Some desk must show each call, and before its caller is told so.
-    pub fn require_readers(&self, findings: &mut Findings) {
+    /// Forgets those that were due after the run's end. Nothing may be shown or answered afterwards.
+    pub fn end_at(&mut self, ended: Micros) {
+        self.by_id.clear();
+        self.entries.retain(|entry| entry.sent <= ended || entry.first_shown.min(entry.answered) != NEVER);
+    }
+
+    /// A desk must show each call before its caller is told so.
+    pub fn require_readers(&self, may_wait: bool, findings: &mut Findings) {
         for entry in &self.entries {
             if clearly_before(entry.answered, entry.first_shown) {
                 findings.add(Fault::DeliveredUnshown, || entry.describe());
-            } else if entry.first_shown == NEVER {
+            } else if entry.first_shown == NEVER && !may_wait {
                 findings.add(Fault::CallUnshown, || entry.describe());
             }
         }

@@ -25,6 +25,10 @@ impl Plans {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.publishers.is_empty()
+    }
+
     /// How many nodes that are on and not revoked lack the last plan at the end. `None` if none was published.
     pub fn nodes_behind(&self, scenario: &Scenario, summary: &Summary) -> Option<f64> {
         let region = &scenario.region;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use harbor_bundle::Class;
 
-use crate::Report;
+use crate::{Report, Sort};
 
 /// Where more than one applies, the first is given.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,10 +26,10 @@ pub struct Unfinished {
     pub due_s: f64,
 }
 
-/// Messages of one class that no recipient saw. Bulk that was refused is not counted, nor anything oversize.
+/// Those of one sort that no recipient saw. An alert counts once for each resident. Bulk that was refused is not counted, nor anything oversize.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Unshown {
-    pub class: Class,
+    pub sort: Sort,
     pub count: u64,
     pub of: u64,
 }
@@ -85,10 +85,12 @@ impl fmt::Display for Verdict {
 
 impl fmt::Display for Unshown {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let noun = match self.class {
-            Class::Emergency => "emergencies",
-            Class::Normal => "texts",
-            Class::Bulk => "bulk messages",
+        let noun = match self.sort {
+            Sort::Call | Sort::Answer => "calls",
+            Sort::Alert => "alerts to a resident",
+            Sort::Message(Class::Emergency) => "emergencies",
+            Sort::Message(Class::Normal) => "texts",
+            Sort::Message(Class::Bulk) => "bulk messages",
         };
         write!(f, "{} of {} {noun}", self.count, self.of)
     }

@@ -92,7 +92,7 @@ pub(crate) fn judge(
         clock_steps.iter().filter(|step| is_such(step.shift_s)).map(|step| step.resident).collect()
     };
     let (put_back, wrong_clocks) = (shifted(i64::is_negative), shifted(|shift_s| shift_s != 0));
-    let options = harbor_check::Options { full_stores, untold, put_back, wrong_clocks, limits: Vec::new() };
+    let options = harbor_check::Options { full_stores, untold, put_back, wrong_clocks, ..Default::default() };
     let report = harbor_check::check(scenario, history, &outcome.summary, options)?;
     let is_excused = |fault| fault == Fault::NothingAnswered && prospects.has_no_sender(departed);
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {
