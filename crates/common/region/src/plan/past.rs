@@ -118,6 +118,11 @@ impl Plan {
         self.succession.handovers.len() + nodes.filter(|&node| !self.region.is_guest(node)).count()
     }
 
+    /// Whether any earlier plan trusted a key that this one doesn't.
+    pub fn has_dropped_keys(&self) -> bool {
+        !self.past.retired.is_empty() || self.succession.operator() != self.succession.founder()
+    }
+
     /// Whether this plan, and so each later one, refuses the holder's key.
     pub fn voids(&self, holder: &Holder) -> bool {
         self.past.retired.contains(&holder.print())

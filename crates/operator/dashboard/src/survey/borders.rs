@@ -27,15 +27,23 @@ impl<'a> Border<'a> {
         }));
         let region = &plan.region;
         let border = |county: &'a County| {
-            let is_neighbour = region
+            let is_joined = |node| {
+                region.links.iter().any(|it| [it.a, it.b].contains(&node))
+                    || region.channels.iter().any(|it| it.members.contains(&node))
+            };
+            let guests = region
                 .guests()
                 .iter()
-                .any(|it| it.name.county() == Some(county.code) && !region.node(it.node).revoked);
+                .filter(|it| it.name.county() == Some(county.code) && is_joined(it.node));
+            let is_served = guests.clone().any(|it| !region.node(it.node).revoked);
             let said = answers.iter().filter(|it| it.node(plan).is_some()).flat_map(|it| &it.borders);
-            let best =
-                said.filter(|it| it.0 == county.code).map(|it| it.1).max().unwrap_or(BorderState::Down);
+            let best = said
+                .filter(|it| is_served && it.0 == county.code)
+                .map(|it| it.1)
+                .max()
+                .unwrap_or(BorderState::Down);
             let waiting = backlogs.iter().filter(|it| it.0 == county.code).map(|it| u64::from(it.1)).sum();
-            is_neighbour.then_some(Self { county: &county.name, state: best, waiting })
+            (guests.count() > 0).then_some(Self { county: &county.name, state: best, waiting })
         };
         region.counties().iter().filter_map(border).collect()
     }

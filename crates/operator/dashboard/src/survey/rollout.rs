@@ -52,6 +52,10 @@ impl Rollout {
                 }
             }
             withdrawn.extend(running.into_iter().flat_map(|running| other_withdrawn_keys(plan, running)));
+            // A plan lists the keys that it has dropped without their names or dates.
+            if running.is_none() && withdrawn.is_empty() && plan.has_dropped_keys() {
+                withdrawn.push("a key that has been revoked or replaced".into());
+            }
             let verb = match running {
                 Some(_) if is_current && names.len() == 1 => "still trusts",
                 Some(_) if is_current => "still trust",
@@ -78,5 +82,9 @@ fn other_withdrawn_keys(plan: &Plan, running: &Plan) -> Vec<String> {
     (renewed.map(|node| format!("the old key of {}", old.node(node).name)))
         .chain(desks.map(|desk| format!("the dispatcher {}", desk.name)))
         .chain(alerters.map(|alerter| format!("the alerter {}", alerter.name)))
+        .chain(
+            (plan.succession.operator() != running.succession.operator())
+                .then(|| "the operator's old key".into()),
+        )
         .collect()
 }

@@ -233,11 +233,15 @@ fn a_key_is_not_called_revoked_while_a_node_trusts_it() {
     assert!(said(&hall).ends_with("farm revoked\n") && !said(&hall).contains("trust"), "{}", said(&hall));
 }
 
-#[test]
-fn a_border_shows_its_state_and_backlog_and_no_guest_is_missed() {
+fn bay_and_hill() -> harbor_region::Division {
     let counties = ["bay", "bay", "hill", "bay", "bay"].map(String::from);
     let operator = |part| harbor_region::OperatorKey::new([part as u8; 32]);
-    let division = harbor_region::Division::new(plan().region, &counties, 1, operator);
+    harbor_region::Division::new(plan().region, &counties, 1, operator)
+}
+
+#[test]
+fn a_border_shows_its_state_and_backlog_and_no_guest_is_missed() {
+    let division = bay_and_hill();
     let (plan, hill) = (&division.parts[0].plan, division.parts[1].code().expect("it has treaties"));
     for (state, line, is_well) in [
         (harbor_status::BorderState::Ip, "border with hill: open by link, 12 waiting", true),
@@ -256,4 +260,32 @@ fn a_border_shows_its_state_and_backlog_and_no_guest_is_missed() {
         assert!(survey.to_string().contains(line) && survey.is_well() == is_well, "{survey}");
         assert!(crate::page::draw(&survey, false).contains("<th scope=\"row\">hill</th>"));
     }
+}
+
+#[test]
+fn a_node_on_a_plan_that_no_gateway_has_may_still_trust_a_dropped_key() {
+    for has_dropped_one in [false, true] {
+        let (old, mut new) = (plan(), plan());
+        new.serial += 1;
+        has_dropped_one.then(|| new.retire(harbor_region::Role::Alerter, &[1; 32]));
+        let mut hall = answer(&new, 0, [(0, 0); 5]);
+        hall.heard[3] = answer(&old, 0, [(30, 0); 5]).heard.remove(3);
+        let survey = Survey::of(&new, &[], &[hall]);
+        assert_eq!(survey.to_string().contains("isle may still trust"), has_dropped_one, "{survey}");
+        assert_eq!(survey.is_well(), !has_dropped_one, "{survey}");
+    }
+}
+
+#[test]
+fn a_border_whose_only_guest_is_revoked_is_down() {
+    let division = bay_and_hill();
+    let (mut plan, hill) =
+        (Plan::clone(&division.parts[0].plan), division.parts[1].code().expect("it has treaties"));
+    let guest = plan.region.guests()[0].node;
+    plan.region.nodes[guest.index()].revoked = true;
+    let mut hall =
+        Answer { borders: vec![(hill, harbor_status::BorderState::Radio)], ..answer(&plan, 0, [(0, 0); 5]) };
+    hall.heard.pop();
+    let survey = Survey::of(&plan, &[], &[hall]);
+    assert!(survey.to_string().contains("border with hill: down") && !survey.is_well(), "{survey}");
 }
