@@ -5,6 +5,7 @@
 //! the long files are streamed. docs/reference/scenarios.md describes the formats.
 
 mod air;
+mod alerts;
 mod group;
 mod history;
 mod lines;

@@ -143,7 +143,7 @@ impl Scenario {
     pub fn outline(&self) -> Result<Outline, FileError> {
         let (mut timeline, mut outline) = (self.timeline()?, Outline::default());
         let (mut ids, mut snapshots, mut backups) = <(FxHashSet<_>, FxHashSet<_>, FxHashSet<_>)>::default();
-        let mut groups = FxHashSet::default();
+        let (mut groups, mut alerts) = (FxHashSet::default(), crate::alerts::Current::default());
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             (outline.last_step, outline.end) = (outline.end, at);
             match action {
@@ -181,6 +181,7 @@ impl Scenario {
                     match action {
                         Action::Call(_) => outline.sends += 1,
                         _ => {
+                            alerts.add(at, notice).map_err(|cause| timeline.error(cause))?;
                             outline.alerts.push((notice.id.clone(), notice.from));
                             outline.alert_readers += self.countrymen(notice.from).count();
                         }

@@ -159,3 +159,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_alert_that_an_app_would_refuse_gets_its_line() {
+    for (count, every_s, text, line) in [
+        (17, 3600, "Go uphill".to_owned(), Some(17)),
+        (40, 7200, "Go uphill".to_owned(), None),
+        (1, 1, " ".to_owned(), Some(1)),
+        (1, 1, "x".repeat(8000), Some(1)),
+    ] {
+        let alert = |n| {
+            format!(r#"{{"t": {}, "do": "alert", "id": {n}, "from": "ana", "text": "{text}"}}"#, n * every_s)
+                + "\n"
+        };
+        let sample = folder(
+            "timeline.jsonl",
+            String::from_iter((0..count).map(alert)) + r#"{"t": 300000, "do": "end"}"#,
+        );
+        fs::write(sample.path().join("desks.csv"), "name\nana\n").unwrap();
+        assert_eq!(read(&sample).err().map(|error| error.line), line.map(Some));
+    }
+}

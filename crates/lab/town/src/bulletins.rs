@@ -3,16 +3,13 @@
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
-use harbor_alert::{Area, Signed, Thread, Warning, Wording};
+use harbor_alert::{Signed, Thread};
 use harbor_bundle::Instant;
 use harbor_client::{Client, Error};
 use harbor_region::{Division, NodeId, Part, Plan};
 use harbor_scenario::{Digest, MessageId, Notice, ResidentId, What};
 
 use crate::Announcement;
-
-/// As the scenario's format says.
-const ALERT_LIFETIME_S: u32 = 24 * 3600;
 
 /// What all shards share.
 pub(crate) struct Bulletins {
@@ -41,15 +38,9 @@ impl Bulletins {
     }
 }
 
-pub(crate) fn issue(
-    now: Instant,
-    client: &mut Client,
-    Notice { id, text, .. }: Notice,
-) -> Result<Announcement, Error> {
-    let wordings = vec![Wording { language: String::new(), text }];
-    let warning = Warning { lifetime_s: ALERT_LIFETIME_S, is_test: false, area: Area::default(), wordings };
-    let Thread { key, begun_s } = client.issue_alert(now, None, Some(warning))?.thread;
-    Ok(Announcement::Alert((key, begun_s), id))
+pub(crate) fn issue(now: Instant, client: &mut Client, notice: Notice) -> Result<Announcement, Error> {
+    let Thread { key, begun_s } = client.issue_alert(now, None, Some(notice.warning()))?.thread;
+    Ok(Announcement::Alert((key, begun_s), notice.id))
 }
 
 pub(crate) fn line(id: MessageId, resident: ResidentId, signed: &Signed) -> Option<What> {
