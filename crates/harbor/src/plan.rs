@@ -268,7 +268,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => {}
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if findings.carries_the_storm() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn check_writable(path: &Path) -> anyhow::Result<()> {

@@ -24,6 +24,21 @@ impl Premises {
     /// No summit stands higher, and no hop is longer.
     pub const HEIGHTS_M: RangeInclusive<f64> = 0.0..=9000.0;
     pub const RANGES_KM: RangeInclusive<f64> = 0.0..=1000.0;
+    /// The antenna of an ordinary site, which a stated range is for.
+    pub const ORDINARY_HEIGHT_M: f64 = 10.0;
+    /// However high a site stands, its signal still fades.
+    const MOST_GAIN_BY_HEIGHT: f64 = 3.0;
+
+    /// How many times farther two sites hear each other than two ordinary ones do.
+    pub fn advantage(ends: [&Self; 2], ordinary_km: f64) -> f64 {
+        // Each end brings half of the range, and a higher antenna sees farther by the root of its height.
+        let by_height = |metres: f64| {
+            (metres / Self::ORDINARY_HEIGHT_M).sqrt().midpoint(1.0).min(Self::MOST_GAIN_BY_HEIGHT)
+        };
+        let [a, b] = ends
+            .map(|it| it.range_km.map(|km| km / ordinary_km).or(it.height_m.map(by_height)).unwrap_or(1.0));
+        if a.min(b) < 1.0 { a.min(b).max(f64::MIN_POSITIVE) } else { a + b - 1.0 }
+    }
 
     pub(crate) fn read<'v, 'a>(fields: Fields<'v, 'a>, file: Fields<'v, 'a>) -> Result<Self, FileError> {
         let is_dispatch = fields.optional("dispatch", Value::flag)?.unwrap_or(false);

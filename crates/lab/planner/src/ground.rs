@@ -1,17 +1,13 @@
 //! What the planner is given: the sites, who lives there, and which of them could reach each other.
 
-use harbor_region::{Antenna, NodeId, NodeKind, Permit, Region, Survey};
+use harbor_region::{Antenna, NodeId, NodeKind, Permit, Premises, Region, Survey};
 use harbor_setup::Spectrum;
 use petgraph::unionfind::UnionFind;
 
 use crate::Options;
 
-/// The antenna of an ordinary site, which the stated range is for.
-pub const ORDINARY_HEIGHT_M: f64 = 10.0;
 /// A signal spoils frames beyond the range at which it can be read. This is 6 dB more.
 pub const INTERFERENCE_REACH: f64 = 1.5;
-/// However high a site stands, its signal still fades.
-const MOST_GAIN_BY_HEIGHT: f64 = 3.0;
 /// The radio horizon is this many kilometres times the root of the height in metres.
 const HORIZON_KM: f64 = 4.12;
 /// The longest new hop between modems that state no tuning, unless the options say.
@@ -82,16 +78,7 @@ impl Ground {
     /// How many times farther these two sites hear each other than two ordinary ones do.
     pub fn advantage(&self, ends: [NodeId; 2]) -> f64 {
         let Some(spectrum) = &self.spectrum else { return 1.0 };
-        // Each end brings half of the range, and a higher antenna sees farther by the root of its height.
-        let [a, b] = ends.map(|end| {
-            let premises = &self.survey.premises[end.index()];
-            let by_height = |height_m: f64| (height_m / ORDINARY_HEIGHT_M).sqrt().midpoint(1.0);
-            let stated = premises.range_km.map(|km| km / spectrum.range_km);
-            stated
-                .or(premises.height_m.map(|height| by_height(height).min(MOST_GAIN_BY_HEIGHT)))
-                .unwrap_or(1.0)
-        });
-        if a.min(b) < 1.0 { a.min(b).max(f64::MIN_POSITIVE) } else { a + b - 1.0 }
+        Premises::advantage(ends.map(|end| &self.survey.premises[end.index()]), spectrum.range_km)
     }
 
     /// The strongest at these sites. One that states none gets the usual.

@@ -1,21 +1,26 @@
 //! One storm's people and messages, which every trial plays alike.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_generate::{BURST, storm_on};
-use harbor_region::{NodeId, Plan, Region};
+use harbor_region::{Link, Medium, NodeId, Plan, Region};
 use harbor_scenario::{Action, Message, ResidentId, Scenario, Step};
 use harbor_setup::groups_without_fiber;
 use rustc_hash::FxHashSet;
 
-use crate::goal::TEXT_P99_S;
+use crate::goal::{TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::losses::Outage;
 use crate::{Ground, Options};
 
 /// People write for this long after the cut.
 pub const WRITING: Duration = Duration::from_hours(1);
+
+/// About what a text takes on a link, with its receipt and its second copy.
+const TEXT_BITS: u64 = 8 * 500;
+/// Half of what the test allows the median text.
+const NOTABLE_BACKLOG_S: u64 = TEXT_MEDIAN_S as u64 / 2;
 
 impl Options {
     /// A trial ends with the cut if the last text has had all the time that the test allows it by then. Otherwise the
@@ -29,7 +34,7 @@ impl Options {
 pub enum Way {
     /// Its ends are on one island.
     Local,
-    /// Or a link that has windows.
+    /// Or a link that has windows, or that the storm would fill.
     Radio,
     /// Only the fiber joins its ends.
     Severed,
@@ -106,9 +111,12 @@ impl Storm {
     pub fn way<'a>(&'a self, region: &Region, outage: Option<Outage>) -> impl Fn(&Message) -> Way + use<'a> {
         let region = outage.map_or_else(|| region.clone(), |outage| outage.what_stands(region));
         let (group_of, plan) = (groups_without_fiber(&region), Plan::unkeyed(region));
+        let quick_part_of = self.quick_parts(&plan);
         move |message| {
             let [from, to] = self.homes(message).map(|home| outage.map_or(home, |outage| outage.moved(home)));
-            if plan.island_of(from) == plan.island_of(to) {
+            if plan.island_of(from) == plan.island_of(to)
+                && quick_part_of[from.index()] == quick_part_of[to.index()]
+            {
                 Way::Local
             } else if group_of[from.index()] == group_of[to.index()] {
                 Way::Radio
@@ -116,6 +124,30 @@ impl Storm {
                 Way::Severed
             }
         }
+    }
+
+    /// For each node, its part of the region without the links that are too slow for the storm. Those of one rate and
+    /// island are too slow if all the texts that have no quicker way would keep one of them busy for minutes.
+    fn quick_parts(&self, plan: &Plan) -> Vec<usize> {
+        let region = &plan.region;
+        let lasts = |link: &Link| link.medium != Medium::Fiber && link.window.is_none();
+        let mut fastest_too_slow = BTreeMap::new();
+        for rate_bps in BTreeSet::from_iter(region.links.iter().filter(|it| lasts(it)).map(|it| it.rate_bps))
+        {
+            let (part_of, _) = region.components(|link| lasts(link) && link.rate_bps > rate_bps);
+            let mut bits = BTreeMap::<_, u64>::new();
+            for [from, to] in self.texts().map(|text| self.homes(text)) {
+                if plan.island_of(from) == plan.island_of(to) && part_of[from.index()] != part_of[to.index()]
+                {
+                    *bits.entry(plan.island_of(from)).or_default() += TEXT_BITS * u64::from(self.shortening);
+                }
+            }
+            let filled = bits.into_iter().filter(|&(_, bits)| bits / NOTABLE_BACKLOG_S > rate_bps);
+            fastest_too_slow.extend(filled.map(|(island, _)| (island, rate_bps)));
+        }
+        region
+            .components(|it| lasts(it) && Some(&it.rate_bps) > fastest_too_slow.get(&plan.island_of(it.a)))
+            .0
     }
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {

@@ -134,3 +134,30 @@ fn geojson_loses_no_rate_and_no_site() {
     assert!(notes[0].contains("delay_ms"), "{notes:?}");
     assert!(read("\"64 kbit/s\"").is_err());
 }
+
+#[test]
+fn a_length_is_read_in_the_unit_of_its_heading_or_of_the_row_below_that() {
+    for (heading, units, cell, metres) in [
+        ("Height (in)", "", "100", 2.54),
+        ("Height in inches", "", "100", 2.54),
+        ("Height (mm)", "", "9000", 9.0),
+        ("Height in m", "", "100", 100.0),
+        ("Height", "", "100 in", 2.54),
+        ("Height", ",deg,deg,ft\n", "100", 30.48),
+        ("Height", "(text),(°N),(°E),[feet]\n", "100", 30.48),
+        ("Height", ",,,ft\n", "100", 30.48),
+    ] {
+        let text = format!("Name,Lat,Lon,{heading}\n{units}Hall,52,1,{cell}\n");
+        assert_eq!(imported("csv", &text).unwrap().survey.premises[0].height_m, Some(metres), "{text}");
+    }
+    assert_eq!(place(imported("csv", "Name,Lat,Lon\n,°N,°W\nHall,52,1\n")), Some([52.0, -1.0]));
+    assert!(imported("csv", "Name,Lat,Lon,Population\n,deg,deg,thousands\nHall,52,1,3\n").is_err());
+}
+
+#[test]
+fn a_channel_of_two_sites_keeps_its_range() {
+    let text = "Name,Lat,Lon,Channel\nHall,45,3,north\nFar Camp,45,4.5,north\n";
+    let region = imported("csv", text).unwrap().survey.region;
+    let channel = &region.channels[0];
+    assert!(!region.in_range(channel, channel.members[0], channel.members[1]));
+}

@@ -123,8 +123,7 @@ fn a_mistake_gets_its_line_and_cause() {
 
 #[test]
 fn near_gateways_get_wifi_that_outlasts_one_link_and_named_channels_get_lawful_frequencies() {
-    let list =
-        "name,lat,lon,channels\na,50,8,town\nb,50.004,8,town\nc,50,8.006,town; trunk\nd,50.1,8,Trunk\n";
+    let list = "name,lat,lon,channels,range\na,50,8,town\nb,50.004,8,town\nc,50,8.006,town; trunk\nd,50.1,8,Trunk,12\n";
     let region = survey("csv", list).region;
     assert!(region.links.len() == 3 && region.links.iter().all(|link| link.medium == Medium::Wifi));
     let channels =

@@ -5,7 +5,6 @@ use harbor_region::{Antenna, Band};
 use maud::{Markup, html};
 
 use crate::Findings;
-use crate::ground::ORDINARY_HEIGHT_M;
 
 pub fn card(findings: &Findings) -> Markup {
     let (ground, lab) = (&findings.ground, findings.best().region.in_lab());
@@ -40,7 +39,7 @@ pub fn card(findings: &Findings) -> Markup {
                 @if stated == 0 { "No site states a height or a range. " }
                 @else {
                     (stated) " of the sites state a height or a range. Range grows with the root of an antenna's height over "
-                    (ORDINARY_HEIGHT_M) " m, by up to three times. A channel has one range, which is at least its longest hop, so low sites "
+                    (harbor_region::Premises::ORDINARY_HEIGHT_M) " m, by up to three times. A channel has one range, which is at least its longest hop, so low sites "
                     "on a hilltop's channel are played as hearing each other better than they will. "
                 }
                 @if spectrum.like().radio.band != Some(Band::Other) {

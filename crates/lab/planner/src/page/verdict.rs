@@ -117,6 +117,13 @@ pub fn help(findings: &Findings) -> &'static str {
     if findings.ground.survey.dispatch_sites().is_empty() { "the rest of the region" } else { "a desk" }
 }
 
+impl Findings {
+    /// Whether the best network passes the test.
+    pub fn carries_the_storm(&self) -> bool {
+        standing(self, self.best()).0 == "good"
+    }
+}
+
 /// Its mood for the style sheet, and its worst failure in words.
 pub fn standing(findings: &Findings, network: &Assessment) -> (&'static str, String) {
     let (waits, span) = (network.waits(), |wait_s| span(findings, wait_s));

@@ -195,3 +195,13 @@ members = ["<n0>", "<n1>", "<n2>"]
         }
     });
 }
+
+#[test]
+fn a_link_that_the_storm_would_fill_is_played_and_fails_the_test() {
+    for (rate, passes) in [("10_000_000", true), ("2400", false)] {
+        let region = region(&[0.0, 40.0], &[], &wifi(0, 1).replace("10_000_000", rate));
+        let found = findings(region, &[1500, 1500], Options { steps: Some(0), ..options(0.0, 0.0) });
+        assert_eq!(found.today.waits().passes(), passes, "at {rate} bit/s");
+        assert_eq!(found.carries_the_storm(), passes);
+    }
+}

@@ -63,10 +63,20 @@ pub fn metres_in(unit: &str) -> Option<f64> {
         "cm" => Some(0.01),
         "m" | "metre" | "metres" | "meter" | "meters" => Some(1.0),
         "ft" | "foot" | "feet" | "'" => Some(0.3048),
+        "inch" | "inches" => Some(0.0254),
         "yd" | "yds" | "yards" => Some(0.9144),
         "km" | "kilometre" | "kilometres" | "kilometer" | "kilometers" => Some(1000.0),
         "mi" | "mile" | "miles" => Some(1609.344),
         "nm" | "nmi" | "nautical" => Some(1852.0),
+        _ => None,
+    }
+}
+
+/// These mean other things too, and are units only after a length's number or name.
+fn metres_in_last(word: &str) -> Option<f64> {
+    match word {
+        "in" => metres_in("inch"),
+        "mm" => Some(0.001),
         _ => None,
     }
 }
@@ -86,8 +96,10 @@ pub fn length(
     let number = text.trim_end_matches(|c: char| c.is_ascii_alphabetic());
     let own = text[number.len()..].to_lowercase();
     let typed_in = match &*own {
-        "" => heading.iter().find_map(|word| metres_in(word)).or(metres_in(unit)),
-        own => metres_in(own),
+        "" => (heading.iter().find_map(|word| metres_in(word)))
+            .or_else(|| metres_in_last(heading.iter().rfind(|word| *word != "agl")?))
+            .or(metres_in(unit)),
+        own => metres_in(own).or(metres_in_last(own)),
     };
     let (whole, fraction) = number.trim().split_once(point).unwrap_or((number.trim(), "0"));
     let groups = Vec::from_iter(whole.split(is_mark));

@@ -3,7 +3,7 @@
 use harbor_region::Axis;
 use harbor_region::input::{closest, quoted, same_word};
 
-use super::cells::metres_in;
+use super::cells::{items, metres_in};
 use super::remarks;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,13 @@ pub enum Column {
     Range,
     Gain,
     CableLoss,
+}
+
+impl Column {
+    fn is_numeric(self) -> bool {
+        use Column::*;
+        matches!(self, Angle(_) | Position | Residents | Height | Elevation | Range)
+    }
 }
 
 /// In lower case, without spaces or signs. Of two headings for one column, the one listed first wins.
@@ -144,6 +151,24 @@ impl Header {
         }
     }
 
+    /// Makes a row of units a part of the headings above it. False if it is no such row.
+    pub fn take_units(&mut self, row: &[String]) -> bool {
+        let is_measured = |column: Column| column.is_numeric() || column == Column::Gain;
+        let cells = row.iter().enumerate().filter(|(index, cell)| {
+            !items(cell).is_empty() && self.column_at(*index).is_some_and(is_measured)
+        });
+        let (cells, name) = (Vec::from_iter(cells), self.cell(row, Column::Name));
+        let is_units = (items(name).is_empty() || name.starts_with(['(', '[']))
+            && cells.iter().any(|(_, cell)| remarks::is_unit(cell))
+            && cells.iter().all(|(_, cell)| {
+                !cell.starts_with(|c: char| c.is_ascii_digit() || c == '-') || remarks::is_scaled(cell)
+            });
+        for (index, unit) in cells.into_iter().filter(|_| is_units) {
+            self.headings[index] += &format!(" ({})", unit.trim_matches(['(', ')', '[', ']', ' ']));
+        }
+        is_units
+    }
+
     /// From now on the column is one that means nothing here.
     pub fn forget(&mut self, column: Column) {
         self.columns.iter_mut().for_each(|one| _ = one.take_if(|one| *one == column));
@@ -154,10 +179,7 @@ impl Header {
     pub fn check<'a>(&self, rows: impl Iterator<Item = &'a [String]> + Clone) -> Result<Vec<String>, String> {
         let (mut notes, mut unused) = (Vec::new(), Vec::new());
         for (index, (heading, column)) in self.headings.iter().zip(&self.columns).enumerate() {
-            let is_numeric = column.is_some_and(|column| {
-                use Column::*;
-                matches!(column, Angle(_) | Position | Residents | Height | Elevation | Range)
-            });
+            let is_numeric = column.is_some_and(Column::is_numeric);
             if is_numeric && remarks::is_scaled(heading) {
                 let wanted = "write them in full, as people, degrees or a length";
                 return Err(format!("the numbers under {} are in another scale; {wanted}", quoted(heading)));
@@ -216,9 +238,9 @@ impl Header {
 
 /// Without a unit or a remark, as in "Lat. (°N)" or "longitude_deg".
 fn stem(heading: &str) -> String {
-    const UNITS: [&str; 14] = [
-        "deg", "degrees", "decimal", "dd", "dms", "wgs84", "n", "s", "e", "w", "north", "south", "east",
-        "west",
+    const UNITS: [&str; 15] = [
+        "in", "deg", "degrees", "decimal", "dd", "dms", "wgs84", "n", "s", "e", "w", "north", "south",
+        "east", "west",
     ];
     let heading = heading.split(['(', '[']).next().unwrap_or_default().to_lowercase();
     heading

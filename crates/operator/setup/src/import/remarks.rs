@@ -179,6 +179,13 @@ pub fn names_notation(heading: &str) -> bool {
     words(heading).iter().any(|word| ["dms", "ddm", "dd", "decimal"].contains(&&**word))
 }
 
+/// Whether a cell says only what its column's numbers are in.
+pub fn is_unit(cell: &str) -> bool {
+    let is_one = |word: &String| is_known(word) || is_scaled(word) || word.starts_with("db");
+    let words = words(cell);
+    !words.is_empty() && words.iter().all(is_one) && !cell.contains(|c: char| c.is_ascii_digit())
+}
+
 pub fn is_scaled(heading: &str) -> bool {
     heading
         .to_lowercase()

@@ -74,7 +74,10 @@ impl Sheet {
         })?
     }
 
-    pub fn new(mut header: Header, rows: Vec<(Origin, Vec<String>)>) -> Self {
+    pub fn new(mut header: Header, mut rows: Vec<(Origin, Vec<String>)>) -> Self {
+        if rows.first().is_some_and(|(_, row)| header.take_units(row)) {
+            rows.remove(0);
+        }
         header.fit(rows.iter().map(|(_, row)| &row[..]));
         Self { header, rows, lines: Vec::new(), notes: Vec::new() }
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use harbor_config::Listen;
 use harbor_region::input::{Names, quoted};
-use harbor_region::{Antenna, Channel, Link, Medium, Node, NodeId, NodeKind, Radio, Region, Tuning};
+use harbor_region::{
+    Antenna, Channel, Link, Medium, Node, NodeId, NodeKind, Premises, Radio, Region, Tuning,
+};
 use petgraph::unionfind::UnionFind;
 
 use super::ImportOptions;
@@ -102,8 +104,13 @@ pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions
     }
     channels.sort_by_key(|channel| std::cmp::Reverse(channel.members.len()));
     for mut channel in channels {
-        // Whoever names a channel for just two sites has a path between them in mind.
-        channel.range_km.take_if(|_| is_stated && channel.members.len() == 2);
+        // Whoever names a channel for just two sites has a path in mind, which their heights or ranges must allow.
+        if is_stated && let [a, b] = channel.members[..] {
+            let ends = [a, b].map(|site| &sites[site.index()].premises);
+            channel
+                .range_km
+                .take_if(|&mut km| region.distance_km(a, b) <= km * Premises::advantage(ends, km));
+        }
         let name = quoted(&channel.name);
         let antenna = Antenna::strongest(channel.members.iter().map(|id| sites[id.index()].premises.antenna));
         let channel = on_free_frequency(region, channel, antenna)
