@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::api::{
-    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Trust,
+    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Status, Trust, Visit,
 };
 use harbor_desktop::{Folder, Page, Session};
 
@@ -28,6 +28,10 @@ const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such
 
 /// For a search of the likely addresses, and the download of a plan.
 const VISIT_WAIT: Duration = Duration::from_secs(15);
+
+/// From the app's start: for a gateway on the same Wi-Fi to answer, and for one that has to show that it is a host.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+const VOUCHER_WAIT: Duration = Duration::from_secs(5);
 
 /// What a script can tell apart, besides clap's 2.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -238,16 +242,36 @@ fn visit(session: &mut Session) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// In a host county, help comes from its desks.
-fn call_at_host(session: &mut Session) -> anyhow::Result<()> {
-    if !session.status().counties.is_empty() {
+/// Help comes from the desks where the resident is, which an app that has just started may be about to learn.
+fn turn_to_desks(session: &mut Session) -> anyhow::Result<()> {
+    if session.status().counties.is_empty() {
+        // Only a voucher can make a host of what is in reach, so the wait is short unless something has answered.
+        let is_over = |status: &Status| status.gateway.is_some() || status.turned_away.is_some();
+        let started = Instant::now() - session.uptime().min(VOUCHER_WAIT);
+        if !session.wait_until(Some(started + ANSWER_WAIT), is_over)? && (session.is_answered() || session.status().detour.is_some()) {
+            session.wait_until(Some(started + VOUCHER_WAIT), is_over)?;
+        }
+    } else {
         mail::await_plan(session, true)?;
     }
-    if session.status().host.is_some() {
-        visit(session)?;
-        complain("The call goes to its desks. `harbor app list --visit` shows their answers.");
+    let here = session.status().visits.iter().find(|it| it.is_here && it.has_treaty).cloned();
+    if let Some(host) = here {
+        follow_call(session, if host.takes_calls { &host.network } else { "" });
     }
     Ok(())
+}
+
+/// Takes the session to the network whose desks get a call, and says which that is.
+fn follow_call(session: &mut Session, network: &str) {
+    match session.enter(network) {
+        Some(Visit { name, .. }) => complain(format_args!(
+            "You are in {name:?}, which has a treaty with your own network. The call goes to its desks. `harbor app list --visit` shows their answers."
+        )),
+        None => complain(format_args!(
+            "The call goes to the desks of your own network, {:?}.",
+            session.status().region.as_deref().unwrap_or_default()
+        )),
+    }
 }
 
 fn tell_of_detour(session: &Session) {
@@ -284,7 +308,7 @@ fn await_plan_for_cards(session: &mut Session, contacts: &[String]) -> anyhow::R
 fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyhow::Result<Exit> {
     await_plan_for_cards(session, script.contacts())?;
     if matches!(script, Script::Call(_) | Script::Send(_)) && script.contacts().is_empty() {
-        call_at_host(session)?;
+        turn_to_desks(session)?;
     }
     match script {
         Script::Send(args) => return send::run(session, args),

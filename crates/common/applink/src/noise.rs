@@ -26,6 +26,7 @@ pub struct Gateway {
 /// Something that has proved a key which the app's plan lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stranger {
+    pub plan_serial: u64,
     pub node: NodeId,
     pub key: [u8; 32],
     /// Why the link won't open.
@@ -73,7 +74,7 @@ pub fn verify(
     let key = handshake.get_remote_static().and_then(|key| key.try_into().ok()).ok_or(LinkError::Impostor)?;
     let error =
         if gateway.plan_serial > plan.serial { LinkError::UnknownToOldPlan } else { LinkError::Impostor };
-    let stranger = Stranger { node: gateway.node, key, error };
+    let stranger = Stranger { plan_serial: gateway.plan_serial, node: gateway.node, key, error };
     let keys = handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?;
     let county = host.filter(|host| stranger.is_of(host)).and_then(|host| host.region.code());
     let abroad = county.map(|code| Gateway { node: gateway.node.in_county(code), ..gateway });

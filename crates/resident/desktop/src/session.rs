@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use crate::Folder;
-use crate::api::{Command, Detour, GuestCommand, Me, Message, Output, Problem, Status};
+use crate::api::{Command, Detour, GuestCommand, Me, Message, Output, Problem, Status, Visit};
 use crate::driver::Errand;
 use crate::host::{Host, WANTS_GATEWAY};
 
@@ -28,8 +28,8 @@ pub struct Session {
     host: Option<Host>,
     stays: bool,
     errand: Errand,
-    /// The other network in which its commands are carried out, and whose status it has.
-    visited: Option<String>,
+    /// The other network in which its commands are carried out, and its status there.
+    visited: Option<(String, Status)>,
 }
 
 enum Heard {
@@ -118,7 +118,7 @@ impl Session {
     /// Where to begin following, before anything else is asked. An app that was started for this session may have
     /// collected mail before the session's first look, which nobody else would show.
     pub fn present_revision(&self) -> i64 {
-        self.host.as_ref().map_or(self.status.revision, |host| host.first_revision)
+        self.host.as_ref().map_or(self.status().revision, |host| host.first_revision)
     }
 
     /// See [`Host::is_answered`]. False if another session started the app.
@@ -134,40 +134,51 @@ impl Session {
 
     /// As of the last answer or wait.
     pub fn status(&self) -> &Status {
+        self.visited.as_ref().map_or(&self.status, |(_, status)| status)
+    }
+
+    /// That of the resident's own identity, which has the visits.
+    pub fn own_status(&self) -> &Status {
         &self.status
     }
 
     pub fn me(&self) -> Result<&Me, Problem> {
-        self.status.me.as_ref().ok_or_else(Problem::no_identity)
+        self.status().me.as_ref().ok_or_else(Problem::no_identity)
     }
 
     /// A command that is not carried out gives an [`crate::api::Problem`]. If the host ends before it
     /// answers, the command goes to the next one, which is safe: a send has a label.
     pub fn call<T: DeserializeOwned>(&mut self, command: &Command) -> anyhow::Result<T> {
-        match self.visited.clone() {
+        match self.visited.as_ref().map(|(network, _)| network.clone()) {
             Some(network) => self.exchange(&GuestCommand::AsGuest { network, command: command.clone() }),
             None => self.exchange(command),
         }
     }
 
     /// From now on the session is the resident's identity in another network: the one that has a gateway in reach by
-    /// `deadline`, or else one that they are visiting. It returns that network's name, and whether it has a treaty.
+    /// `deadline`, or else the one that they were last in, or else one with an open call. It returns that network's name, and whether it has a treaty.
     pub fn visit(&mut self, deadline: Instant) -> anyhow::Result<(String, bool)> {
         self.me()?;
+        let here = |status: &Status| status.visits.iter().find(|it| it.is_here).cloned();
         let in_reach = |status: &Status| match &status.detour {
             Some(Detour::Visit { network, .. }) => Some(network.clone()),
             _ if status.host.is_some() => status.host.clone(),
             _ => status.visits.iter().find(|it| it.status.gateway.is_some()).map(|it| it.network.clone()),
         };
         self.wait_until(Some(deadline), |status| in_reach(status).is_some())?;
-        let network = in_reach(&self.status).or_else(|| Some(self.status.visits.first()?.network.clone()));
-        let network = network.context("no gateway of another network is in reach")?;
+        let known = || here(&self.status).or(self.status.visits.first().cloned()).map(|it| it.network);
+        let network = in_reach(&self.status).or_else(known).context("no gateway of another network is in reach")?;
         self.exchange::<()>(&GuestCommand::Visit { network: network.clone() })?;
-        let visit =
-            self.status.visits.drain(..).find(|it| it.network == network).context("the visit has ended")?;
-        (self.visited, self.status) = (Some(network), visit.status);
-        self.host.iter_mut().for_each(|host| host.first_revision = self.status.revision);
-        Ok((visit.name, visit.has_treaty))
+        self.enter(&network).map(|visit| (visit.name, visit.has_treaty)).context("the visit has ended")
+    }
+
+    /// From now on the session is the resident's identity in that one of their visits, or else their own.
+    pub fn enter(&mut self, network: &str) -> Option<Visit> {
+        let visit = self.status.visits.iter().find(|it| it.network == network).cloned();
+        self.visited = visit.clone().map(|it| (it.network, it.status));
+        let revision = self.status().revision;
+        self.host.iter_mut().for_each(|host| host.first_revision = revision);
+        visit
     }
 
     fn exchange<T: DeserializeOwned>(&mut self, command: &impl serde::Serialize) -> anyhow::Result<T> {
@@ -192,7 +203,7 @@ impl Session {
         deadline: Option<Instant>,
         holds: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<bool> {
-        while !holds(&self.status) {
+        while !holds(self.status()) {
             let patience = deadline.map(|at| at.saturating_duration_since(Instant::now()));
             if patience == Some(Duration::ZERO) {
                 return Ok(false);
@@ -223,8 +234,8 @@ impl Session {
         deadline: Option<Instant>,
         stops: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<Vec<Message>> {
-        while deadline.is_none_or(|at| Instant::now() < at) && !stops(&self.status) {
-            let asked_at = self.status.revision;
+        while deadline.is_none_or(|at| Instant::now() < at) && !stops(self.status()) {
+            let asked_at = self.status().revision;
             let changes: Vec<Message> =
                 self.call(&Command::Changes { contact: contact.map(String::from), after: *seen })?;
             if let Some(last) = changes.last() {
@@ -232,7 +243,7 @@ impl Session {
                 return Ok(changes);
             }
             // A revision that the app has not reached is from before a restore.
-            *seen = if *seen > self.status.revision { asked_at } else { asked_at.max(*seen) };
+            *seen = if *seen > self.status().revision { asked_at } else { asked_at.max(*seen) };
             self.wait_until(deadline, |status| status.revision != *seen || stops(status))?;
         }
         Ok(Vec::new())
@@ -242,13 +253,10 @@ impl Session {
         if self.is_host() {
             bail!("the app has stopped");
         }
-        let (stays, visited, status) = (self.stays, self.visited.take(), std::mem::take(&mut self.status));
+        let (stays, visited) = (self.stays, self.visited.take());
         *self = Self::open_on(&self.folder, self.errand)?;
-        if visited.is_some() {
-            self.visited = visited;
-            let own = std::mem::replace(&mut self.status, status);
-            self.take_status(&own);
-        }
+        self.visited = visited;
+        self.take_status(&self.status.clone());
         if stays {
             self.stay();
         }
@@ -256,9 +264,11 @@ impl Session {
     }
 
     fn take_status(&mut self, own: &Status) {
-        let visit = own.visits.iter().find(|it| Some(&it.network) == self.visited.as_ref());
-        if let Some(status) = visit.map(|it| &it.status).or(self.visited.is_none().then_some(own)) {
-            self.status.clone_from(status);
+        self.status.clone_from(own);
+        if let Some((network, status)) = &mut self.visited
+            && let Some(visit) = own.visits.iter().find(|it| it.network == *network)
+        {
+            status.clone_from(&visit.status);
         }
     }
 

@@ -32,6 +32,13 @@ const DRAIN_MS = 20;
 /** The network that the resident is visiting on screen, or "" for their own. */
 export let viewed = fromTab(VIEWED, "");
 let tellStatus = () => {};
+/** @type {(network: string, contact: string) => unknown} */
+let tellMoved = () => {};
+
+/** @param {typeof tellMoved} listener Told when the app has made a call in another network than it was written in. */
+export function onCallMoved(listener) {
+  tellMoved = listener;
+}
 
 /** A phone shows its list a moment before the app has started. */
 export function hasStarted() {
@@ -93,6 +100,8 @@ export async function connect(onStatus, onLost) {
         unanswered.shift()?.reject(new Error(output.problem.text, { cause: output.problem.cause }));
       } else {
         unanswered.shift()?.resolve(output.answer);
+        const { network, contact } = Object(output.answer);
+        if (typeof network === "string" && contact) tellMoved(network, contact);
       }
     },
     onLost(why = LOST) {

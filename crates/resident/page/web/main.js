@@ -4,7 +4,7 @@ import { language, onLanguage, setLanguage, t } from "./language.js";
 import "./presses.js";
 
 import { refreshAlerts } from "./alerts/board.js";
-import { LOST, ask, connect, ownStatus, status } from "./backend.js";
+import { LOST, ask, connect, ownStatus, status, viewed } from "./backend.js";
 import { showMyCard } from "./dialogs/card.js";
 import { followCardLink, showAddContact } from "./dialogs/contact.js";
 import { refreshEmergency, showEmergency } from "./dialogs/emergency.js";
@@ -23,7 +23,7 @@ import { refreshList } from "./views/list.js";
 import { showTips } from "./views/tips.js";
 import { complain } from "./views/toast.js";
 import { showWelcome } from "./views/welcome.js";
-import { hideVisits, otherWay, refreshVisits } from "./visits.js";
+import { enter, hideVisits, otherWay, refreshVisits } from "./visits.js";
 import { sentence, when } from "./words.js";
 
 /** Ages and "Today" go stale. */
@@ -115,13 +115,21 @@ function onPress(id, act) {
   byId(id).onclick = () => (loadedFor === undefined ? keepInTab(EARLY_PRESS, (earlyPress = id)) : act());
 }
 
-onPress("show-card", showMyCard);
-onPress("add-contact", showAddContact);
-onPress("new-group", showNewGroup);
+/**
+ * The resident's card and contacts are those of their own identity, whichever network is on screen.
+ * @param {() => unknown} act
+ */
+function atHome(act) {
+  return () => (viewed ? enter("").then(act) : act());
+}
+
+onPress("show-card", atHome(showMyCard));
+onPress("add-contact", atHome(showAddContact));
+onPress("new-group", atHome(showNewGroup));
 onPress("use-here", () => ask("use_here", {}));
 onPress("settings", showSettings);
-onPress("family", showFamily);
-onPress("safe", showCheckIn);
+onPress("family", atHome(showFamily));
+onPress("safe", atHome(showCheckIn));
 onPress("emergency", showEmergency);
 addEventListener("unhandledrejection", ({ reason }) => isConnected && complain(sentence(reason)));
 addEventListener("hashchange", show);

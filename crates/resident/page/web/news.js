@@ -7,6 +7,7 @@ import { memo } from "./memos.js";
 import { chime, startSiren, stopSiren } from "./ringer.js";
 import { openChat, openKey } from "./route.js";
 import { PAGE_ROWS } from "./types.js";
+import { alarmsElsewhere } from "./visits.js";
 import { hasFailed, ownState, senderOf, summary } from "./words.js";
 
 /** @import {Message} from "./types.js" */
@@ -103,7 +104,7 @@ export const tellNews = coalesced(async () => {
   if (messages.some((it) => it.is_emergency && !isTaken(it))) startSiren();
   else if (unseen.length > 0) chime();
   // A desk's window may have the focus while its chair is empty.
-  if (status().attention.unseen_emergencies === 0 && !(isDesk && awaitsPerson()) && !isDeaf) stopSiren();
+  if (status().attention.unseen_emergencies + alarmsElsewhere() === 0 && !(isDesk && awaitsPerson()) && !isDeaf) stopSiren();
   unseen.slice(0, MOST_NOTIFIED).forEach(tell);
 });
 

@@ -1,10 +1,10 @@
 // A gateway in reach that is not of the network on screen: the line that offers it, and the way to call through it.
 
-import { ask, ownStatus, status, view, viewed } from "./backend.js";
+import { ask, onCallMoved, ownStatus, status, view, viewed } from "./backend.js";
 import { openCallLink } from "./call-link.js";
 import { button, coalesced, el, fill } from "./dom.js";
 import { language, t } from "./language.js";
-import { chime } from "./ringer.js";
+import { chime, startSiren } from "./ringer.js";
 import { openChat, openKey, topDialog } from "./route.js";
 import { handOver } from "./unstored.js";
 
@@ -18,14 +18,15 @@ const SAME_CALL_MS = 600_000;
 const QUOTED_LETTERS = 40;
 
 const banner = el("section", { id: "visit", hidden: true, role: "status" });
-let [shown, metHost, toldNews] = ["", "", 0];
+let [shown, metHost, toldNews, toldAlarms] = ["", "", 0, 0];
 /** Until the network on screen has been in reach, or was chosen, the page opens on whichever is. */
 let isSettled = false;
 
 /** Each network that the resident has an identity in. Their own has no key. */
 function networks() {
   const own = ownStatus();
-  return [{ network: "", name: own.region ?? "", has_treaty: false, is_temporary: false, status: own }, ...own.visits];
+  const flags = { has_treaty: false, is_here: false, takes_calls: false, is_temporary: false };
+  return [{ network: "", name: own.region ?? "", ...flags, status: own }, ...own.visits];
 }
 
 /**
@@ -44,13 +45,18 @@ function wayTo({ network, name, has_treaty }) {
   return { by: "visit", network, name, has_treaty };
 }
 
-/** @returns {Detour | undefined} Nothing while the network on screen has its own desks in reach */
+/** The network whose desks the emergency button calls. The resident has chosen to visit one that has no treaty. */
+function desksHere() {
+  const [own, ...visits] = networks();
+  return visits.find((it) => it.takes_calls || (it.is_here && it.status.can_call)) ?? own;
+}
+
+/** @returns {Detour | undefined} Nothing while a call belongs in the network on screen */
 export function otherWay() {
-  const host = viewed ? null : ownStatus().host;
-  if (status().gateway && !host) return;
-  const [attached, { detour }] = [networks().find((it) => (host ? it.network === host : isInReach(it))), ownStatus()];
-  if (attached) return wayTo(attached);
-  return detour && (detour.by === "page" || detour.network !== viewed) ? detour : undefined;
+  const { detour, visits } = ownStatus();
+  const isVisited = detour?.by === "visit" && visits.some((it) => it.network === detour.network && it.is_here);
+  const way = detour && !isVisited && !networks().some(isInReach) ? detour : wayTo(desksHere());
+  return way.by === "page" || way.network !== viewed ? way : undefined;
 }
 
 /** @param {Detour} way */
@@ -67,14 +73,17 @@ export function describe(way) {
   const other = has_treaty
     ? t("You are in “{name}”, which carries your messages by treaty. Its desks are the nearest.", { name })
     : t("Another network is in reach, which calls itself “{name}”. Your own does not vouch for it.", { name });
+  const { detour } = ownStatus();
+  const isMet = detour?.by === "visit" && detour.network === network;
+  const isTrue = has_treaty || isMet || networks().some((it) => it.network === network && isInReach(it));
   return {
     action: t("Call the desk of “{name}”", { name }),
-    reason: network ? other : t("Your own network is in reach."),
+    reason: isTrue ? (network ? other : t("Your own network is in reach.")) : "",
   };
 }
 
 /** @param {string} network */
-async function enter(network) {
+export async function enter(network) {
   isSettled = true;
   if (network) await ask("visit", { network });
   await view(network);
@@ -96,6 +105,8 @@ export async function callBy(way, calls) {
   if (network !== viewed) await enter(network);
   return made[0].contact;
 }
+
+onCallMoved((network, contact) => enter(network).then(() => openChat(contact)));
 
 /** @param {string} network */
 async function dispatchIn(network) {
@@ -142,6 +153,12 @@ function newsIn({ attention, alerts }) {
   return attention.unread + alerts.filter((it) => it.is_news).length;
 }
 
+/** The emergencies that the resident has yet to see, in the networks that are not on screen. */
+export function alarmsElsewhere() {
+  const others = networks().filter((it) => it.network !== viewed);
+  return others.reduce((sum, it) => sum + it.status.attention.unseen_emergencies, 0);
+}
+
 export const refreshVisits = coalesced(async () => {
   const [way, others] = [otherWay(), networks().filter((it) => it.network !== viewed)];
   const { detour } = ownStatus();
@@ -157,8 +174,9 @@ export const refreshVisits = coalesced(async () => {
   if (attached && !isSettled && !calls.length && !openKey() && !topDialog()) return enter(attached.network);
 
   const news = others.reduce((sum, it) => sum + newsIn(it.status), 0);
-  if (news > toldNews) chime();
-  toldNews = news;
+  if (alarmsElsewhere() > toldAlarms) startSiren();
+  else if (news > toldNews) chime();
+  [toldNews, toldAlarms] = [news, alarmsElsewhere()];
   const doors = others.map((it) => ({ network: it.network, name: it.name, count: newsIn(it.status) }));
   if (way?.by === "visit" && doors.every((it) => it.network !== way.network)) doors.push({ ...way, count: 0 });
   const look = JSON.stringify([language, viewed, here?.is_temporary, way, callWay, doors, calls]);

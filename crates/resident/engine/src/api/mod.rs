@@ -24,7 +24,7 @@ pub use problem::{Cause, Problem};
 pub use reach::{Pace, Phrase, Reach};
 use serde::{Deserialize, Serialize};
 pub use view::*;
-pub use visits::{Detour, GuestCommand, Input, Visit};
+pub use visits::{Detour, GuestCommand, Input, Placed, Visit};
 
 /// A backup passes through memory whole.
 pub const LARGEST_BACKUP_BYTES: usize = 256 << 20;

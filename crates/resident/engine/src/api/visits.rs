@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Problem, Status};
+use super::{Command, Message, Problem, Status};
 
 /// One line of the interface, on its way in.
 pub enum Input {
@@ -28,6 +28,15 @@ pub enum GuestCommand {
     Visit { network: String },
     /// Carries out a command as the resident's identity in that network, and gives its answer.
     AsGuest { network: String, command: Command },
+}
+
+/// The answer to [`Command::Send`] and [`Command::SendAgain`], which make a call where the resident is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placed {
+    /// The network that has the message, if the command was for another. It is empty for the resident's own.
+    pub network: Option<String>,
+    #[serde(flatten)]
+    pub message: Message,
 }
 
 /// A way to call for help through a gateway in reach that the app's plan doesn't vouch for.
@@ -57,6 +66,12 @@ pub struct Visit {
     /// Its gateways also take the resident's own identity.
     #[serde(default)]
     pub has_treaty: bool,
+    /// The resident was last in this network. Neither a lost link nor a restart changes that.
+    #[serde(default)]
+    pub is_here: bool,
+    /// A call should be made here, as the resident is in this host and it has desks.
+    #[serde(default)]
+    pub takes_calls: bool,
     /// The device could not store it, so it ends with the app.
     pub is_temporary: bool,
     pub status: Status,

@@ -1,4 +1,6 @@
-//! What the link needs of the engine, to find a gateway.
+//! What the link needs of the engine, to find a gateway and to call there.
+
+mod pleas;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -143,9 +143,12 @@ impl Network {
         let (Some(here), Some(reaches_home)) = (self.gateway, self.reaches(region, &home)) else {
             return Connectivity::Unknown;
         };
-        // At a host it is the guest that looks for a better gateway.
+        // The guest looks for a better gateway of a host. One of our own county is worth a look once the border is cut.
         if here.is_abroad() {
-            return Connectivity::Connected { reaches_home: true };
+            return match reaches_home {
+                true => Connectivity::Connected { reaches_home },
+                false => Connectivity::CutOff { reached_percent: CONNECTED_PERCENT },
+            };
         }
         let is_reached = |home| self.reaches(region, home) == Some(true);
         if self.outlooks.keys().all(is_reached) || region.landmarks(here).iter().all(is_reached) {

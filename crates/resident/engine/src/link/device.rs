@@ -3,18 +3,18 @@
 //! A guest is a whole second app, with its own store, keys and sockets. So another network has no way to the
 //! resident's own identity, unless it is a [host](super::host), and their own app goes on looking for its gateways meanwhile.
 
-use std::collections::BTreeMap;
+mod calling;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde_json::Value;
 
 use super::guest::{Guest, Lodging, Offer};
+use super::place::{OWN, Place};
 use super::{Action, App, Socket, SocketEvent};
-use crate::api::{Cause, Command, Detour, GuestCommand, Input, Problem, Status};
+use crate::api::{Cause, Command, Detour, GuestCommand, Input, Pace, Problem, Status, Visit};
 use crate::{Engine, Now};
-
-/// The memo that names the network which the resident is visiting. Its number is the format's version.
-const VISIT_KEY: &str = "visit.1";
 
 pub struct Device {
     home: App,
@@ -26,8 +26,10 @@ pub struct Device {
     last_socket: u32,
     /// Those of a guest that has been replaced.
     to_close: Vec<Socket>,
-    /// As in the memo. That guest starts with the app, so that its call goes on and its answers can be read.
-    visiting: String,
+    place: Place,
+    /// As of the last input: the guests that had a gateway, and the network whose desks took calls.
+    attached: BTreeSet<String>,
+    last_desks: String,
     /// The host that was last visited unasked, and where it answered.
     met_host: Option<(String, String)>,
 }
@@ -36,9 +38,8 @@ impl Device {
     /// `dials_at_once` is how many sockets the driver can afford for a search.
     pub fn new(engine: Engine, lodging: Box<dyn Lodging>, dials_at_once: usize, now: Now) -> Self {
         let mut home = App::new(engine, dials_at_once, now);
-        let memos = home.handle_command(now, Command::Memos).unwrap_or_default();
-        let visiting = memos[VISIT_KEY].as_str().unwrap_or_default().to_owned();
-        let (guests, sockets, last_socket, to_close) = Default::default();
+        let place = Place::load(&mut home, now);
+        let (guests, sockets, last_socket, to_close, attached, last_desks) = Default::default();
         let mut device = Self {
             home,
             guests,
@@ -47,18 +48,21 @@ impl Device {
             sockets,
             last_socket,
             to_close,
-            visiting,
+            place,
+ attached,
+ last_desks,
             met_host: None,
         };
-        let kept = Guest::reopen(&mut *device.lodging, &device.visiting, dials_at_once, now);
-        device.guests.extend(kept.map(|guest| (device.visiting.clone(), guest)));
+        device.place.networks().iter().for_each(|network| device.reopen(now, network));
+        device.follow_host(now);
+        device.last_desks = device.desks().to_owned();
         device
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) -> Result<Value, Problem> {
-        match input {
-            Input::Own(Command::MarkAlertRead { id }) if let Some(network) = self.host_with_alert(&id) => {
-                self.command_guest(now, &network, Command::MarkAlertRead { id })
+        let outcome = match input {
+            Input::Own(Command::MarkAlertRead { id }) if self.is_hosts_alert(&id) => {
+                self.command(now, &self.place.network.clone(), Command::MarkAlertRead { id })
             }
             Input::Own(command) => {
                 // Nobody knows whose gateway is there until it has answered.
@@ -67,13 +71,17 @@ impl Device {
                         let _ = guest.app.handle_command(now, command.clone());
                     }
                 }
-                self.home.handle_command(now, command)
+                self.route(now, OWN, command)
             }
             Input::Guest(GuestCommand::Visit { network }) => self.visit(now, network).map(|()| Value::Null),
             Input::Guest(GuestCommand::AsGuest { network, command }) => {
-                self.command_guest(now, &network, command)
+                self.reopen(now, &network);
+                self.route(now, &network, command)
             }
-        }
+        };
+        self.follow_host(now);
+        self.review_place(now);
+        outcome
     }
 
     /// As [`Engine::hide_calls`].
@@ -89,11 +97,7 @@ impl Device {
             app.handle_socket_events(now, batch.iter().filter_map(|event| event.renumbered(own)));
         }
         self.follow_host(now);
-        let is_home = self.home.status().gateway.is_some() && self.home.status().host.is_none();
-        let is_over = |guest: &Guest| guest.app.status().gateway.is_none() && !guest.is_calling();
-        if is_home && self.guests.get(&self.visiting).is_none_or(is_over) {
-            self.remember(now, String::new());
-        }
+        self.review_place(now);
     }
 
     /// Hand over the news that has come first: a device that slept has not been left in silence.
@@ -128,10 +132,14 @@ impl Device {
 
     pub fn status(&self) -> Status {
         let own = self.home.status();
-        let visits =
-            Vec::from_iter(self.guests.iter().map(|(network, guest)| guest.describe(network, &self.home)));
+        let describe = |(network, guest): (&String, &Guest)| Visit {
+            is_here: *network == self.place.network,
+            takes_calls: network == self.desks(),
+            ..guest.describe(network, &self.home)
+        };
+        let visits = Vec::from_iter(self.guests.iter().map(describe));
         let mut alerts = Vec::new();
-        if let Some(host) = visits.iter().find(|it| own.host.as_ref() == Some(&it.network)) {
+        if let Some(host) = visits.iter().find(|it| it.is_here && it.has_treaty) {
             alerts.clone_from(&host.status.alerts);
             // A host may give its alerter the name of one of ours.
             alerts
@@ -164,18 +172,48 @@ impl Device {
             // The status still offers it.
             let _ = self.visit(now, network);
         }
+        let is_looking = self.home.status().gateway.is_none() && !is_displaced(&self.home);
+        for (network, guest) in &mut self.guests {
+            guest.app.heed(now, self.home.engine.plan());
+            // Only by way of the guest can the resident's own identity attach, or learn that another device has it.
+            let is_in_reach = self.met_host.as_ref().is_some_and(|(host, _)| host == network);
+            if is_looking && is_in_reach && is_displaced(&guest.app) {
+                let _ = guest.app.handle_command(now, Command::UseHere);
+            }
+        }
         let host = self.guests.values().find_map(|guest| self.home.host_behind(&guest.app));
         self.home.set_host(now, host);
     }
 
-    fn host_with_alert(&self, id: &str) -> Option<String> {
-        let network = self.home.status().host.clone()?;
-        self.guests.get(&network)?.app.status().alerts.iter().any(|it| it.id == id).then_some(network)
+    /// The guest where the resident is, if that is a host.
+    fn host_here(&self) -> Option<&Guest> {
+        self.guests.get(&self.place.network).filter(|guest| self.home.has_treaty_with(&guest.app))
+    }
+
+    fn is_hosts_alert(&self, id: &str) -> bool {
+        self.host_here().is_some_and(|guest| guest.app.status().alerts.iter().any(|it| it.id == id))
+    }
+
+    fn app(&self, network: &str) -> Option<&App> {
+        if network == OWN { Some(&self.home) } else { self.guests.get(network).map(|guest| &guest.app) }
+    }
+
+    fn app_mut(&mut self, network: &str) -> Option<&mut App> {
+        if network == OWN { Some(&mut self.home) } else { self.guests.get_mut(network).map(|guest| &mut guest.app) }
+    }
+
+    fn reopen(&mut self, now: Now, network: &str) {
+        if !self.guests.contains_key(network) {
+            let kept = Guest::reopen(&mut *self.lodging, network, self.dials_at_once, now);
+            self.guests.extend(kept.map(|guest| (network.to_owned(), guest)));
+        }
     }
 
     fn visit(&mut self, now: Now, network: String) -> Result<(), Problem> {
         let name = self.home.status().me.as_ref().ok_or_else(Problem::no_identity)?.name.clone();
-        match (self.guests.get_mut(&network), Offer::of(&self.home, &network, name)) {
+        let offer = Offer::of(&self.home, &network, name);
+        let is_in_reach = offer.is_some();
+        match (self.guests.get_mut(&network), offer) {
             (Some(guest), offer) => _ = offer.map(|offer| guest.take(now, &offer, false)),
             (None, Some(offer)) => {
                 let guest = Guest::arrive(&mut *self.lodging, &network, &offer, self.dials_at_once, now)?;
@@ -183,18 +221,20 @@ impl Device {
             }
             (None, None) => return Err(out_of_reach()),
         }
-        self.remember(now, network);
+        // To read an earlier visit is not to be there.
+        if is_in_reach {
+            self.place.network = network;
+        }
         Ok(())
     }
 
-    fn command_guest(&mut self, now: Now, network: &str, command: Command) -> Result<Value, Problem> {
+    fn command(&mut self, now: Now, network: &str, command: Command) -> Result<Value, Problem> {
+        if network == OWN {
+            return self.home.handle_command(now, command);
+        }
         // The resident would take it for a backup of their own identity.
         if matches!(command, Command::Backup { .. } | Command::MoveOut { .. }) {
             return Err(Problem::invalid("a visit has no backup, so go back to your own network first"));
-        }
-        if !self.guests.contains_key(network) {
-            let kept = Guest::reopen(&mut *self.lodging, network, self.dials_at_once, now);
-            self.guests.extend(kept.map(|guest| (network.to_owned(), guest)));
         }
         let guest = self.guests.get_mut(network).ok_or_else(out_of_reach)?;
         let call = matches!(command, Command::Call { .. }).then(|| command.clone());
@@ -210,14 +250,6 @@ impl Device {
             (outcome, _) => outcome,
         }
     }
-
-    fn remember(&mut self, now: Now, network: String) {
-        if self.visiting != network {
-            self.visiting.clone_from(&network);
-            // Without it, the resident only has to choose the network again.
-            let _ = self.home.handle_command(now, Command::SetMemo { key: VISIT_KEY.into(), text: network });
-        }
-    }
 }
 
 fn apps<'a>(
@@ -226,6 +258,10 @@ fn apps<'a>(
 ) -> impl Iterator<Item = (Option<&'a String>, &'a mut App)> {
     let guests = guests.iter_mut().map(|(network, guest)| (Some(network), &mut guest.app));
     [(None, home)].into_iter().chain(guests)
+}
+
+fn is_displaced(app: &App) -> bool {
+    app.status().network.pace == Pace::Displaced
 }
 
 fn out_of_reach() -> Problem {

@@ -114,15 +114,16 @@ impl Guest {
         run(Command::AddGateway { address: offer.address.clone() }).map(drop)
     }
 
-    pub fn is_calling(&self) -> bool {
-        self.app.engine.emergency_waited().is_some()
+    pub fn is_open(&self) -> bool {
+        let engine = &self.app.engine;
+        engine.status().attention.unread > 0 || engine.has_open_call() || engine.emergency_waited().is_some()
     }
 
     pub fn describe(&self, network: &str, home: &App) -> Visit {
         let status = self.app.status().clone();
         let (name, has_treaty) =
             self.app.engine.plan().map(|plan| home.introduce(plan, network)).unwrap_or_default();
-        Visit { network: network.into(), name, has_treaty, is_temporary: self.is_temporary, status }
+        Visit { network: network.into(), name, has_treaty, is_here: false, takes_calls: false, is_temporary: self.is_temporary, status }
     }
 }
 

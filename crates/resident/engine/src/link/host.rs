@@ -50,6 +50,17 @@ impl App {
         row(other, own).and(row(own, other))
     }
 
+    pub(super) fn has_treaty_with(&self, guest: &Self) -> bool {
+        guest.engine.plan().is_some_and(|plan| self.treaty_with(plan).is_some())
+    }
+
+    /// Has a guest refuse the gateways that the resident's own plan revokes. Each serves a plan from before its theft.
+    pub(super) fn heed(&mut self, now: Now, own: Option<&Arc<Plan>>) {
+        if own.is_some_and(|own| self.lines.heed(now.steady, own)) {
+            self.settle(now);
+        }
+    }
+
     /// Looks for our operator's word in the guests' plans, and in that of a network which has just answered.
     pub(super) fn hear_of_hosts<'a>(&mut self, guests: impl Iterator<Item = &'a Self>) {
         // A store that fails is reported by its next use.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use harbor_applink::{AppEnd, Event, Gateway, LinkError};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_region::{CountyCode, NodeId, Plan};
+use harbor_region::{CountyCode, Holder, NodeId, Plan, Role};
 
 use super::dialler::{Dialler, Step};
 use super::host::Host;
@@ -24,7 +24,21 @@ const OTHER_VERSION: &str =
 struct Line {
     link: AppEnd,
     plan: Arc<Plan>,
+    host: Option<Arc<Plan>>,
     gateway: Option<Gateway>,
+}
+
+impl Line {
+    fn is_revoked_by(&self, own: &Plan) -> bool {
+        let Some(Gateway { node, .. }) = self.gateway else { return false };
+        let plan = self.host.as_ref().filter(|_| node.is_abroad()).unwrap_or(&self.plan);
+        plan.key(NodeId::numbered(node.number())).is_some_and(|key| revokes(own, &key.0))
+    }
+}
+
+/// Whether a plan has voided this key of another county's node.
+fn revokes(own: &Plan, key: &[u8; 32]) -> bool {
+    own.voids(&Holder { role: Role::Guest, name: "", key })
 }
 
 struct InUse {
@@ -41,6 +55,8 @@ pub struct Lines {
     pub actions: VecDeque<Action>,
     pub strangers: Strangers,
     pub(super) host: Option<Host>,
+    /// For a guest: the plan of the resident's own network.
+    heeded: Option<Arc<Plan>>,
     addresses: BTreeMap<Socket, String>,
     open: BTreeMap<Socket, Line>,
     in_use: Option<InUse>,
@@ -56,6 +72,7 @@ impl Lines {
             actions,
             strangers,
             host: None,
+ heeded: None,
             addresses,
             open,
             in_use,
@@ -79,13 +96,24 @@ impl Lines {
         self.host = host;
     }
 
+    /// True if that plan is new.
+    pub(super) fn heed(&mut self, now: Instant, own: &Arc<Plan>) -> bool {
+        let is_new = self.heeded.replace(own.clone()).is_none_or(|old| !Arc::ptr_eq(&old, own));
+        let is_void = |(_, line): &(&Socket, &Line)| is_new && line.is_revoked_by(own);
+        for socket in Vec::from_iter(self.open.iter().filter(is_void).map(|(&socket, _)| socket)) {
+            self.fail(now, socket, LinkError::Impostor);
+        }
+        is_new
+    }
+
     pub fn handle_opened(&mut self, now: Instant, socket: Socket, plan: &Arc<Plan>) {
         if self.dialler.is_trying(socket) {
             self.dialler.handle_progress(now, socket);
             let mut link = AppEnd::dial(now, crate::random(), plan.clone());
             link.ask_strangers_for_plans();
-            self.host.iter().for_each(|host| link.trust_host(host.plan.clone()));
-            self.open.insert(socket, Line { link, plan: plan.clone(), gateway: None });
+            let host = self.host.as_ref().map(|host| host.plan.clone());
+            host.iter().for_each(|host| link.trust_host(host.clone()));
+            self.open.insert(socket, Line { link, plan: plan.clone(), host, gateway: None });
         }
     }
 
@@ -100,6 +128,7 @@ impl Lines {
         let Some(line) = self.open.get_mut(&socket) else { return };
         let (error, met) = match (line.link.handle_message(now, record), line.link.stranger()) {
             (Ok(()), None) => return self.take_events(now, socket),
+            (Ok(()), Some(stranger)) if revokes(&line.plan, &stranger.key) => (LinkError::Impostor, None),
             (Ok(()), Some(stranger)) => {
                 match (line.link.poll_strangers_plan(), self.strangers.recognise(now, &stranger)) {
                     (Some(delta), _) => {
@@ -215,6 +244,9 @@ impl Lines {
             match event {
                 Event::Opened(gateway) => {
                     line.gateway = Some(gateway);
+                    if line.is_revoked_by(self.heeded.as_ref().unwrap_or(&line.plan)) {
+                        return self.fail(now, socket, LinkError::Impostor);
+                    }
                     self.dialler.handle_proved(now, socket, gateway.node);
                 }
                 Event::Packet(packet) | Event::File(packet) => self.take_packet(now, socket, packet.body),

@@ -9,6 +9,7 @@
 //! | `strangers` | What answers that the plan doesn't vouch for |
 //! | `guest` | A second identity, in a network that the resident visits |
 //! | `host` | Such a network, if a treaty lets the resident's own identity attach there |
+//! | `place` | Which of those networks the resident is in |
 //! | `device` | The resident's own app and those guests, as one |
 
 mod book;
@@ -17,6 +18,7 @@ mod dialler;
 mod guest;
 mod host;
 mod lines;
+mod place;
 mod roaming;
 mod strangers;
 
@@ -34,6 +36,7 @@ pub use self::book::{Candidate, SHARED_ADDRESS, names};
 pub use self::device::Device;
 pub use self::guest::Lodging;
 use self::lines::Lines;
+pub(crate) use self::place::Plea;
 pub(crate) use self::roaming::Connectivity;
 use crate::api::{Command, Problem, Status};
 use crate::{Engine, Now};
@@ -110,7 +113,11 @@ impl App {
     }
 
     pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Value, Problem> {
-        let outcome = self.engine.handle_command(now, command);
+        self.with_engine(now, |engine| engine.handle_command(now, command))
+    }
+
+    fn with_engine<T>(&mut self, now: Now, work: impl FnOnce(&mut Engine) -> T) -> T {
+        let outcome = work(&mut self.engine);
         self.settle(now);
         outcome
     }

@@ -54,9 +54,10 @@ impl Strangers {
         all.min_by_key(|(_, met)| matches!(met, Met::OtherVersion))
     }
 
+    /// A later plan is asked for, as it may begin or end a treaty.
     pub fn recognise(&self, now: Instant, stranger: &Stranger) -> Option<Met> {
         let in_known_plan = self.met.values().find_map(|met| match met {
-            Met::Foreign(foreign, _) if stranger.is_of(&foreign.plan) => {
+            Met::Foreign(foreign, _) if stranger.is_of(&foreign.plan) && stranger.plan_serial <= foreign.plan.serial => {
                 Some(Met::Foreign(foreign.clone(), stranger.node))
             }
             _ => None,

@@ -185,12 +185,14 @@ function outlook() {
   if (network.pace === "offline") {
     return el("p", { className: "problem" }, t("No gateway is in reach. It can’t leave this device until one is."));
   }
+  // A host with no desk carries the call to the resident's own.
+  const desk = status().host
+    ? t("Call the desk of “{name}”", { name: status().region ?? "" })
+    : t("It goes to the nearest staffed desk, ahead of all other messages.");
   const hint = el(
     "p",
     { className: "hint" },
-    status().can_call
-      ? t("It goes to the nearest staffed desk, ahead of all other messages.")
-      : t("It goes ahead of all other messages. It has arrived only once it says Delivered."),
+    status().can_call ? desk : t("It goes ahead of all other messages. It has arrived only once it says Delivered."),
   );
   return network.pace === "no_path"
     ? el("div", {}, el("p", { className: "problem" }, networkLine(network)), hint)

@@ -1,0 +1,73 @@
+//! A call's words apart from any identity, so that one identity can make a call that was written under another.
+
+use std::time::Duration;
+
+use crate::engine::sending::pack;
+use crate::link::Plea;
+use crate::api::{Command, Content, Label, Message, PAGE_ROWS, Problem, State};
+use crate::{Engine, Now, party};
+
+/// Someone on the move may be far from a position that is older.
+const POSITION_LIFE: Duration = Duration::from_secs(600);
+
+impl Engine {
+    /// For words in the conversation of calls, and for a failed call that is sent again. Neither names a network.
+    pub(crate) fn plea_in(&self, command: &Command) -> Option<Plea> {
+        match command {
+            Command::Send { contact, label, content: Content::Text(words) | Content::Emergency(words) }
+                if self.find(contact).ok()?.key == party::DISPATCH =>
+            {
+                Some(Plea { label: *label, words: words.clone(), with_name: true, position: None })
+            }
+            Command::SendAgain { message } => {
+                let has_failed = |it: &Message| matches!(it.state, State::Refused | State::Expired | State::Withheld);
+                let plea = self.plea_of(self.store.message(*message).ok()?.filter(has_failed)?)?;
+                Some(Plea { label: plea.label.of_copy(), ..plea })
+            }
+            _ => None,
+        }
+    }
+
+    /// The calls that no node has saved.
+    pub(crate) fn waiting_pleas(&self) -> Vec<Plea> {
+        let lines = self.store.messages(&party::DISPATCH, None, PAGE_ROWS).unwrap_or_default();
+        lines.into_iter().filter(|it| it.state == State::Waiting).filter_map(|it| self.plea_of(it)).collect()
+    }
+
+    fn plea_of(&self, message: Message) -> Option<Plea> {
+        let call = message.call.filter(|_| message.contact == hex::encode(party::DISPATCH.0))?;
+        let is_recent = self.store.time_since(message.written_at_ms) < POSITION_LIFE;
+        Some(Plea {
+            label: self.store.label_of(message.id).ok()??,
+            words: message.text?,
+            with_name: call.name.is_some(),
+            position: call.position.and_then(|place| place.degrees).filter(|_| is_recent),
+        })
+    }
+
+    /// It has the resident's name only if they have given that to this network's desks.
+    pub(crate) fn take_plea(&mut self, now: Now, plea: &Plea) -> Result<(), Problem> {
+        if self.store.message_labelled(plea.label)?.is_some() {
+            return self.call_for(plea).map(drop).ok_or_else(|| Problem::invalid("that label is in use"));
+        }
+        let words = pack(&Content::Emergency(plea.words.clone()), false)?;
+        self.store.set_for_emergency(true);
+        let outcome = self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, plea.position));
+        self.store.set_for_emergency(false);
+        outcome
+    }
+
+    pub(crate) fn note_sent_again(&mut self, now: Now, message: i64) -> Result<(), Problem> {
+        self.step(now, |engine| Ok(engine.store.mark_resent(message)?))
+    }
+
+    /// It has no words if it has been erased.
+    pub(crate) fn call_for(&self, plea: &Plea) -> Option<Message> {
+        let message = self.store.message_labelled(plea.label).ok()?;
+        message.filter(|it| it.text.as_ref().is_none_or(|words| *words == plea.words))
+    }
+
+    pub(crate) fn has_open_call(&self) -> bool {
+        self.store.has_open_call().unwrap_or(true)
+    }
+}

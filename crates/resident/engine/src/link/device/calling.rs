@@ -1,0 +1,81 @@
+//! Keeps the [place](crate::link::place) up to date, and sends calls to its desks.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use super::Device;
+use crate::Now;
+use crate::api::{Command, Placed, Problem};
+use crate::link::place::{OWN, Plea};
+
+impl Device {
+    /// The network whose desks take a call: the host where the resident is, if it has any, and otherwise their own. One
+    /// that no treaty vouches for gets a call only at their word.
+    pub(super) fn desks(&self) -> &str {
+        let has_desks = self.host_here().is_some_and(|guest| guest.app.status().can_call);
+        if has_desks { &self.place.network } else { OWN }
+    }
+
+    /// Call it after each input.
+    pub(super) fn review_place(&mut self, now: Now) {
+        let own = self.home.status();
+        let own = own.gateway.as_ref().map(|_| own.host.clone().unwrap_or_default());
+        let attached = self.guests.iter().filter(|(_, guest)| guest.app.status().gateway.is_some());
+        let attached = BTreeSet::from_iter(attached.map(|(network, _)| network.clone()));
+        if let Some(network) = own.or_else(|| attached.difference(&self.attached).next().cloned()) {
+            self.place.network = network;
+        }
+        self.attached = attached;
+        if self.desks() != self.last_desks {
+            self.last_desks = self.desks().to_owned();
+            self.bring_waiting_calls(now);
+        }
+        for (network, guest) in &self.guests {
+            match guest.is_open() {
+                true => self.place.open.insert(network.clone()),
+                false => self.place.open.remove(network),
+            };
+        }
+        self.place.save(&mut self.home, now);
+    }
+
+    /// A call that was made on the way here waits for desks that the resident has left behind.
+    fn bring_waiting_calls(&mut self, now: Now) {
+        let hosts = self.guests.values().map(|guest| &guest.app).filter(|app| self.home.has_treaty_with(app));
+        let pleas = Vec::from_iter(hosts.chain([&self.home]).flat_map(|app| app.engine.waiting_pleas()));
+        let here = self.desks().to_owned();
+        // It still waits where it was made, and the page offers it from there.
+        pleas.iter().for_each(|plea| _ = self.take_plea(now, &here, plea));
+    }
+
+    /// Carries out a command in a network. If it amounts to a call, that is made where the resident is.
+    pub(super) fn route(&mut self, now: Now, network: &str, command: Command) -> Result<Value, Problem> {
+        let app = self.app(network).filter(|_| !self.guests.is_empty());
+        let Some((plea, app)) = app.and_then(|app| app.engine.plea_in(&command)).zip(app) else {
+            return self.command(now, network, command);
+        };
+        let follows = matches!(command, Command::Send { .. }) && app.engine.has_open_call();
+        let has_it = |network: &&str| self.app(network).is_some_and(|it| it.engine.call_for(&plea).is_some());
+        let others = self.guests.keys().map(String::as_str).chain([OWN]).filter(|&it| it != network);
+        let made_in = others.chain([network]).find(has_it);
+        let here = if network == self.place.network && app.status().can_call { network } else { self.desks() };
+        let (is_repeat, here) = (made_in.is_some(), made_in.unwrap_or(here).to_owned());
+        if here == network || self.take_plea(now, &here, &plea).is_err() {
+            return self.command(now, network, command);
+        }
+        // The call has been made, whatever becomes of these.
+        if let Command::SendAgain { message } = command {
+            self.app_mut(network).map(|app| app.with_engine(now, |it| it.note_sent_again(now, message)));
+        } else if follows && !is_repeat {
+            // Whoever has the earlier call may be on their way to the resident.
+            _ = self.command(now, network, command);
+        }
+        let message = self.app(&here).and_then(|app| app.engine.call_for(&plea));
+        serde_json::to_value(message.map(|message| Placed { network: Some(here), message })).map_err(Problem::invalid)
+    }
+
+    fn take_plea(&mut self, now: Now, network: &str, plea: &Plea) -> Result<(), Problem> {
+        self.app_mut(network).ok_or_else(super::out_of_reach)?.with_engine(now, |it| it.take_plea(now, plea))
+    }
+}

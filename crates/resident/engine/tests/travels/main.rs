@@ -1,0 +1,156 @@
+//! An evacuee's whole device among real nodes of several counties, in a time that the test controls.
+#![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
+
+mod coast;
+mod random;
+
+use harbor_engine::api::{
+    Alert, AlertDraft, AlertState, Command, Content, Detour, Label, Message, Placed, Wording,
+};
+use harbor_region::Role;
+
+use crate::coast::{BAY, Coast, DISPATCH, HILL, MOOR};
+
+impl Coast {
+    /// The network in which the page and the commands make a call.
+    fn desks(&self, who: usize) -> String {
+        self.status(who).visits.into_iter().find(|it| it.takes_calls).map(|it| it.network).unwrap_or_default()
+    }
+
+    fn call(&mut self, who: usize, words: &str) -> Message {
+        let call = Command::Call { label: Label::random(), words: words.into(), with_name: true, position: None };
+        self.ask(who, &self.desks(who), call)
+    }
+
+    fn write_in_thread(&mut self, who: usize, network: &str, label: Label, words: &str) -> Placed {
+        self.ask(who, network, Command::Send { contact: DISPATCH.into(), label, content: Content::Text(words.into()) })
+    }
+
+    fn warn(&mut self, county: usize, words: &str) -> Alert {
+        let wordings = vec![Wording { language: "en".into(), text: words.into() }];
+        let draft = AlertDraft { thread: None, wordings, lifetime_s: 86_400, is_test: false, area: Vec::new() };
+        let alert = self.ask(county, "", Command::IssueAlert { draft });
+        self.run_s(2);
+        alert
+    }
+
+    fn warnings(&self, who: usize) -> Vec<String> {
+        let in_force = self.status(who).alerts.into_iter().filter(|it| it.state == AlertState::Current);
+        in_force.map(|it| it.wordings[0].text.clone()).collect()
+    }
+}
+
+#[test]
+fn neither_a_lost_link_nor_a_restart_changes_her_desks_or_her_alerts() {
+    let (mut coast, ana) = Coast::new();
+    coast.warn(HILL, "Leave the lower town");
+    coast.go(ana, Some(HILL));
+    coast.go(ana, None);
+    assert_eq!(coast.warnings(ana), ["Leave the lower town"]);
+    coast.restart(ana);
+    assert_eq!(coast.warnings(ana), ["Leave the lower town"]);
+    coast.call(ana, "Chest pain");
+    coast.go(ana, Some(HILL));
+    assert_eq!(coast.texts(HILL, ""), ["Chest pain"]);
+    assert!(coast.texts(ana, "").is_empty());
+}
+
+#[test]
+fn a_host_with_no_desk_leaves_calls_to_her_own() {
+    let (mut coast, ana) = Coast::new();
+    coast.go(ana, Some(HILL));
+    coast.go(ana, Some(MOOR));
+    assert_eq!((coast.status(ana).host, coast.desks(ana)), (Some(coast.network(MOOR)), coast.network(BAY)));
+}
+
+#[test]
+fn a_call_that_was_made_on_the_road_goes_to_the_desks_where_she_arrives() {
+    for [from, to] in [[BAY, HILL], [HILL, BAY]] {
+        let (mut coast, ana) = Coast::new();
+        coast.go(ana, Some(from));
+        coast.go(ana, None);
+        coast.call(ana, "The car is in the water");
+        coast.restart(ana);
+        coast.go(ana, Some(to));
+        assert_eq!(coast.texts(to, ""), ["The car is in the water"]);
+    }
+}
+
+#[test]
+fn a_failed_call_is_sent_again_where_she_is_once_and_without_her_name() {
+    let (mut coast, ana) = Coast::new();
+    let message = coast.call(ana, "No insulin").id;
+    coast.restore(ana);
+    coast.go(ana, Some(HILL));
+    for county in [HILL, BAY, BAY] {
+        let copy: Placed = coast.ask(ana, "", Command::SendAgain { message });
+        assert_eq!((copy.network, copy.message.call.unwrap().name), (Some(coast.network(HILL)), None));
+        coast.go(ana, Some(county));
+    }
+    assert_eq!(coast.texts(HILL, ""), ["No insulin"]);
+    assert!(coast.texts(BAY, "").is_empty());
+}
+
+#[test]
+fn words_in_an_earlier_calls_thread_reach_the_desks_where_she_is_and_follow_that_call_too() {
+    for [from, to] in [[BAY, HILL], [HILL, BAY]] {
+        let (mut coast, ana) = Coast::new();
+        coast.go(ana, Some(from));
+        coast.call(ana, "On the roof");
+        coast.run_s(2);
+        coast.go(ana, Some(to));
+        let (thread, label) = (coast.network(from), Label::random());
+        for _ in 0..2 {
+            assert_eq!(coast.write_in_thread(ana, &thread, label, "He has fainted").network, Some(coast.network(to)));
+        }
+        coast.run_s(2);
+        assert_eq!(coast.texts(to, ""), ["He has fainted"]);
+        assert_eq!(coast.texts(ana, &thread).len(), 2);
+    }
+}
+
+#[test]
+fn a_visit_with_an_open_call_outlasts_later_visits_and_restarts() {
+    let (mut coast, ana) = Coast::new();
+    coast.go(ana, Some(HILL));
+    coast.call(ana, "Chest pain");
+    coast.run_s(2);
+    for county in [MOOR, BAY] {
+        coast.go(ana, Some(county));
+        coast.restart(ana);
+        assert!(coast.status(ana).visits.iter().any(|it| it.network == coast.network(HILL)));
+    }
+}
+
+#[test]
+fn a_running_app_follows_the_start_of_a_treaty() {
+    let (mut coast, ana) = Coast::new();
+    let mut founder = [9; 32];
+    let mut swap = |plan: &mut harbor_region::Plan| {
+        std::mem::swap(&mut plan.region.treaties.as_mut().unwrap().counties[0].founder, &mut founder)
+    };
+    coast.sign(HILL, &mut swap);
+    coast.go(ana, Some(HILL));
+    assert!(matches!(coast.status(ana).detour, Some(Detour::Visit { has_treaty: false, .. })));
+    coast.sign(HILL, &mut swap);
+    coast.run_s(60);
+    assert_eq!(coast.status(ana).host, Some(coast.network(HILL)));
+}
+
+#[test]
+fn no_identity_of_hers_uses_a_hosts_gateway_that_her_own_plan_revokes() {
+    for is_there_already in [false, true] {
+        let (mut coast, ana) = Coast::new();
+        coast.go(ana, is_there_already.then_some(HILL));
+        coast.sign(BAY, |plan| {
+            let depot = plan.region.guests()[0].clone();
+            plan.region.nodes[depot.node.index()].revoked = true;
+            plan.retire(Role::Guest, &depot.key.0);
+        });
+        coast.hand_plan(ana, BAY);
+        coast.go(ana, Some(HILL));
+        let status = coast.status(ana);
+        assert_eq!((status.gateway, status.detour), (None, None));
+        assert!(status.visits.iter().all(|it| it.status.gateway.is_none()));
+    }
+}
