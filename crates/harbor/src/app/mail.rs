@@ -14,6 +14,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const ATTACH_WAIT: Duration = Duration::from_secs(15);
 /// Mail that follows a resident from another gateway comes a moment after they attach.
 const LULL: Duration = Duration::from_millis(300);
+/// A host first gathers word of its visitors for half a second, and their mail then crosses a border.
+const LULL_AT_HOST: Duration = Duration::from_secs(2);
 /// Mail may never stop coming.
 const LONGEST_FETCH: Duration = Duration::from_secs(10);
 /// The largest file takes this long at about 100 kbit/s.
@@ -41,10 +43,17 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     let deadline = args.timeout_s.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
     let (mut seen, mut left) =
         (args.after.unwrap_or(session.present_revision()), args.count.unwrap_or(usize::MAX));
+    // Any member may rename a group. A person's name is the resident's own, and follows them to a new card.
+    let mut contact = args.contact;
+    if let Some(name) = &mut contact
+        && let Ok(Conversation { key, group: Some(_), .. }) = session.call(&Command::Open { contact: name.clone() })
+    {
+        *name = key;
+    }
     let mut was_displaced = false;
     while left > 0 {
         let is_news = |status: &Status| is_displaced(status) != was_displaced;
-        let changes = session.next_changes_unless(args.contact.as_deref(), &mut seen, deadline, is_news)?;
+        let changes = session.next_changes_unless(contact.as_deref(), &mut seen, deadline, is_news)?;
         if is_news(session.status()) {
             was_displaced = tell_if_displaced(session);
         } else if changes.is_empty() {
@@ -186,7 +195,8 @@ fn collect(session: &mut Session) -> anyhow::Result<Exit> {
         return Ok(if is_late { timed_out() } else { Exit::Done });
     }
     let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
-    while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
+    let lull = if session.status().host.is_some() { LULL_AT_HOST } else { LULL };
+    while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + lull)))?.is_empty() {}
     let gives_up = Instant::now() + LONGEST_COLLECTION;
     while can_finish_collecting(session.status()) && !session.call::<bool>(&Command::Collect)? {
         if Instant::now() > gives_up || !await_gateway(session)? {

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use harbor_bundle::Class;
 use harbor_desktop::Session;
 use harbor_desktop::api::{
-    Command, Consent, Content, Conversation, Degrees, Item, Label, Message, State, Trust,
+    Command, Consent, Content, Conversation, Degrees, Item, Label, Message, Placed, State, Trust,
 };
 use harbor_region::Position;
 
@@ -84,11 +84,12 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     deliver(session, contacts, &content, messages, args.wait)
 }
 
-/// Word that a member was removed may be waiting at the gateway, and they must get no copy.
+/// Word that a member was removed may be waiting at the gateway, and they must get no copy. So may the invitation to
+/// a group whose name the app doesn't know yet.
 fn catch_up_on_groups(session: &mut Session, named: &[String]) -> anyhow::Result<()> {
     for contact in named {
-        let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
-        if conversation.group.is_some() {
+        let conversation = session.call::<Conversation>(&Command::Open { contact: contact.clone() });
+        if conversation.ok().is_none_or(|it| it.group.is_some()) {
             return super::mail::fetch(session).map(drop);
         }
     }
@@ -136,13 +137,14 @@ pub(super) fn deliver(
     mut messages: Vec<Message>,
     wait: Wait,
 ) -> anyhow::Result<Exit> {
-    let (mut exit, count) = (Exit::Done, contacts.len());
+    let (mut exit, count, mut moved) = (Exit::Done, contacts.len(), None);
     for contact in contacts {
         let send =
             Command::Send { contact: contact.clone(), label: Label::random(), content: content.clone() };
         // One that fails stops no other, and those that went are printed, so that nobody sends them again.
         match session.call(&send) {
-            Ok(message) => messages.push(message),
+            Ok(Placed { network: None, message }) => messages.push(message),
+ Ok(Placed { network: Some(network), message }) => moved = Some((network, message)),
             Err(error) if count == 1 => return Err(error),
             Err(error) => {
                 complain(format_args!("error: not sent to {contact:?}: {error:#}"));
@@ -152,8 +154,22 @@ pub(super) fn deliver(
     }
 
     let deadline = Instant::now() + Duration::from_secs(wait.timeout_s.into());
+    let mut outcomes = await_and_print(session, messages, wait.until, deadline)?;
+    if let Some((network, call)) = moved {
+        super::follow_call(session, &network);
+        outcomes.extend(await_and_print(session, vec![call], wait.until, deadline)?);
+    }
+    if outcomes.contains(&Exit::Failed) {
+        complain("The message was cancelled or replaced. If a node had it, it may still arrive.");
+        exit = Exit::Failed;
+    }
+    // Any other code would hide that somebody will never get it.
+    Ok(if exit == Exit::Failed { exit } else { outcomes.into_iter().max().unwrap_or(exit) })
+}
+
+fn await_and_print(session: &mut Session, mut messages: Vec<Message>, goal: Goal, deadline: Instant) -> anyhow::Result<Vec<Exit>> {
     let mut seen = messages.first().map_or(0, |first| first.revision);
-    while messages.iter().any(|message| outcome(message, wait.until) == Exit::TimedOut) {
+    while messages.iter().any(|message| outcome(message, goal) == Exit::TimedOut) {
         let changes = session.next_changes(None, &mut seen, Some(deadline))?;
         if changes.is_empty() {
             complain(TIMED_OUT);
@@ -169,13 +185,7 @@ pub(super) fn deliver(
         complain(DEMOTED);
     }
     print(&messages)?;
-    let outcomes: Vec<_> = messages.iter().map(|message| outcome(message, wait.until)).collect();
-    if outcomes.contains(&Exit::Failed) {
-        complain("The message was cancelled or replaced. If a node had it, it may still arrive.");
-        exit = Exit::Failed;
-    }
-    // Any other code would hide that somebody will never get it.
-    Ok(if exit == Exit::Failed { exit } else { outcomes.into_iter().max().unwrap_or(exit) })
+    Ok(messages.iter().map(|message| outcome(message, goal)).collect())
 }
 
 fn content(session: &mut Session, args: &Args) -> anyhow::Result<Content> {

@@ -206,7 +206,7 @@ test("a walk-up phone calls in two other counties, and its browser is killed aft
     const words = `We need insulin, for ${++count} days`;
     county.walkTo(place);
     const visitor = await reopen();
-    await visitor.isTold(new RegExp(`calls itself “${name}”`));
+    await visitor.isTold(new RegExp(`(calls itself|You are visiting) “${name}”`));
     await visitor.call(words);
     await visitor.sees(words);
     await phone.kill();

@@ -78,7 +78,7 @@ impl Coast {
         let division = Division::new(region, &counties, 1, |part| OperatorKey::new([part as u8; 32]));
         let mut coast = Self { now: Instant::ZERO, division, nodes: Vec::new(), people: Vec::new(), last_number: 0 };
         for county in [BAY, HILL, MOOR] {
-            coast.sign(county, |plan| plan.region.nodes[0].site.apps = Some(address(county)));
+            coast.sign(county, |plan| plan.region.nodes[0].site.apps = address(county).parse().ok());
         }
         for county in [BAY, HILL] {
             coast.settle(county);

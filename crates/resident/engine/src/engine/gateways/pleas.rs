@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::engine::sending::pack;
 use crate::link::Plea;
-use crate::api::{Command, Content, Label, Message, PAGE_ROWS, Problem, State};
+use crate::api::{Command, Content, Message, PAGE_ROWS, Problem, State};
 use crate::{Engine, Now, party};
 
 /// Someone on the move may be far from a position that is older.
