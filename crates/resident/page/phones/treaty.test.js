@@ -65,6 +65,20 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await ana.call("We need insulin");
   await until(async () => (await county.script("host", "calls")).includes("We need insulin"));
   assert.doesNotMatch(await county.script("desk", "calls"), /insulin/);
+  await ana.isTold(/You are visiting/);
+  await county.script("ben", "send", "--emergency", "--to", key, "Trapped on the roof");
+  await ana.isSignalled(/siren/);
+  await ana.press("Back to conversations");
+  await ana.press("My card");
+  await ana.dialog.waitFor();
+  assert.doesNotMatch(await ana.page.locator("#visit").innerText(), /You are visiting/);
+  await ana.page.keyboard.press("Escape");
+
+  county.walkTo("nowhere");
+  await ana.isTold(/offline/);
+  await ana.call("He has fainted");
+  county.walkTo("ford");
+  await until(async () => (await county.script("host", "calls")).includes("He has fainted"));
   await ana.click(ana.page.getByRole("button", { name: "Back to Sound" }));
   county.walkTo("quay");
   await ana.isTold(/at quay/);

@@ -172,9 +172,10 @@ impl Device {
             // The status still offers it.
             let _ = self.visit(now, network);
         }
+        let own = self.home.engine.plan().cloned();
+        apps(&mut self.home, &mut self.guests).for_each(|(_, app)| app.heed(now, own.as_ref()));
         let is_looking = self.home.status().gateway.is_none() && !is_displaced(&self.home);
         for (network, guest) in &mut self.guests {
-            guest.app.heed(now, self.home.engine.plan());
             // Only by way of the guest can the resident's own identity attach, or learn that another device has it.
             let is_in_reach = self.met_host.as_ref().is_some_and(|(host, _)| host == network);
             if is_looking && is_in_reach && is_displaced(&guest.app) {

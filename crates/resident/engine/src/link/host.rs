@@ -54,7 +54,7 @@ impl App {
         guest.engine.plan().is_some_and(|plan| self.treaty_with(plan).is_some())
     }
 
-    /// Has a guest refuse the gateways that the resident's own plan revokes. Each serves a plan from before its theft.
+    /// Refuses the gateways that the resident's own plan revokes. Each serves a plan from before its theft.
     pub(super) fn heed(&mut self, now: Now, own: Option<&Arc<Plan>>) {
         if own.is_some_and(|own| self.lines.heed(now.steady, own)) {
             self.settle(now);

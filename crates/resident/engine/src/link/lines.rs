@@ -55,7 +55,7 @@ pub struct Lines {
     pub actions: VecDeque<Action>,
     pub strangers: Strangers,
     pub(super) host: Option<Host>,
-    /// For a guest: the plan of the resident's own network.
+    /// The plan of the resident's own network, which a guest heeds too.
     heeded: Option<Arc<Plan>>,
     addresses: BTreeMap<Socket, String>,
     open: BTreeMap<Socket, Line>,

@@ -1,0 +1,11 @@
+# A visit on screen hid her own alarms, card and contacts
+
+A tester, which is a model, found it. After a call to a host, a relative's emergency gave no siren, **My card** gave out the visitor's identity, and **I'm safe** said that she had no contacts.
+
+**Cause.** The page showed one network, and every button and the siren went by that.
+
+**Fix.** The siren counts the unseen emergencies of every network. The buttons for her card, contacts, groups and family first go back to her own.
+
+**Test.** `phones/treaty.test.js`.
+
+**Cost and what is left.** A visit's call is still in that visit's list, behind the line at the top, and is in no backup.
