@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::api::{
-    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Status, Trust, Visit,
+    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Status, Trust,
+    Visit,
 };
 use harbor_desktop::{Folder, Page, Session};
 
@@ -248,7 +249,9 @@ fn turn_to_desks(session: &mut Session) -> anyhow::Result<()> {
         // Only a voucher can make a host of what is in reach, so the wait is short unless something has answered.
         let is_over = |status: &Status| status.gateway.is_some() || status.turned_away.is_some();
         let started = Instant::now() - session.uptime().min(VOUCHER_WAIT);
-        if !session.wait_until(Some(started + ANSWER_WAIT), is_over)? && (session.is_answered() || session.status().detour.is_some()) {
+        if !session.wait_until(Some(started + ANSWER_WAIT), is_over)?
+            && (session.is_answered() || session.status().detour.is_some())
+        {
             session.wait_until(Some(started + VOUCHER_WAIT), is_over)?;
         }
     } else {

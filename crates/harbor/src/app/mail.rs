@@ -46,7 +46,8 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     // Any member may rename a group. A person's name is the resident's own, and follows them to a new card.
     let mut contact = args.contact;
     if let Some(name) = &mut contact
-        && let Ok(Conversation { key, group: Some(_), .. }) = session.call(&Command::Open { contact: name.clone() })
+        && let Ok(Conversation { key, group: Some(_), .. }) =
+            session.call(&Command::Open { contact: name.clone() })
     {
         *name = key;
     }

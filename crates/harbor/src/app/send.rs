@@ -144,7 +144,7 @@ pub(super) fn deliver(
         // One that fails stops no other, and those that went are printed, so that nobody sends them again.
         match session.call(&send) {
             Ok(Placed { network: None, message }) => messages.push(message),
- Ok(Placed { network: Some(network), message }) => moved = Some((network, message)),
+            Ok(Placed { network: Some(network), message }) => moved = Some((network, message)),
             Err(error) if count == 1 => return Err(error),
             Err(error) => {
                 complain(format_args!("error: not sent to {contact:?}: {error:#}"));
@@ -167,7 +167,12 @@ pub(super) fn deliver(
     Ok(if exit == Exit::Failed { exit } else { outcomes.into_iter().max().unwrap_or(exit) })
 }
 
-fn await_and_print(session: &mut Session, mut messages: Vec<Message>, goal: Goal, deadline: Instant) -> anyhow::Result<Vec<Exit>> {
+fn await_and_print(
+    session: &mut Session,
+    mut messages: Vec<Message>,
+    goal: Goal,
+    deadline: Instant,
+) -> anyhow::Result<Vec<Exit>> {
     let mut seen = messages.first().map_or(0, |first| first.revision);
     while messages.iter().any(|message| outcome(message, goal) == Exit::TimedOut) {
         let changes = session.next_changes(None, &mut seen, Some(deadline))?;

@@ -167,7 +167,8 @@ impl Session {
         };
         self.wait_until(Some(deadline), |status| in_reach(status).is_some())?;
         let known = || here(&self.status).or(self.status.visits.first().cloned()).map(|it| it.network);
-        let network = in_reach(&self.status).or_else(known).context("no gateway of another network is in reach")?;
+        let network =
+            in_reach(&self.status).or_else(known).context("no gateway of another network is in reach")?;
         self.exchange::<()>(&GuestCommand::Visit { network: network.clone() })?;
         self.enter(&network).map(|visit| (visit.name, visit.has_treaty)).context("the visit has ended")
     }

@@ -49,8 +49,8 @@ impl Device {
             last_socket,
             to_close,
             place,
- attached,
- last_desks,
+            attached,
+            last_desks,
             met_host: None,
         };
         device.place.networks().iter().for_each(|network| device.reopen(now, network));
@@ -200,7 +200,11 @@ impl Device {
     }
 
     fn app_mut(&mut self, network: &str) -> Option<&mut App> {
-        if network == OWN { Some(&mut self.home) } else { self.guests.get_mut(network).map(|guest| &mut guest.app) }
+        if network == OWN {
+            Some(&mut self.home)
+        } else {
+            self.guests.get_mut(network).map(|guest| &mut guest.app)
+        }
     }
 
     fn reopen(&mut self, now: Now, network: &str) {

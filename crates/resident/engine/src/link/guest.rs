@@ -123,7 +123,15 @@ impl Guest {
         let status = self.app.status().clone();
         let (name, has_treaty) =
             self.app.engine.plan().map(|plan| home.introduce(plan, network)).unwrap_or_default();
-        Visit { network: network.into(), name, has_treaty, is_here: false, takes_calls: false, is_temporary: self.is_temporary, status }
+        Visit {
+            network: network.into(),
+            name,
+            has_treaty,
+            is_here: false,
+            takes_calls: false,
+            is_temporary: self.is_temporary,
+            status,
+        }
     }
 }
 

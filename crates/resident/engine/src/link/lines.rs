@@ -72,7 +72,7 @@ impl Lines {
             actions,
             strangers,
             host: None,
- heeded: None,
+            heeded: None,
             addresses,
             open,
             in_use,

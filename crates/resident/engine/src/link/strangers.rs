@@ -57,7 +57,9 @@ impl Strangers {
     /// A later plan is asked for, as it may begin or end a treaty.
     pub fn recognise(&self, now: Instant, stranger: &Stranger) -> Option<Met> {
         let in_known_plan = self.met.values().find_map(|met| match met {
-            Met::Foreign(foreign, _) if stranger.is_of(&foreign.plan) && stranger.plan_serial <= foreign.plan.serial => {
+            Met::Foreign(foreign, _)
+                if stranger.is_of(&foreign.plan) && stranger.plan_serial <= foreign.plan.serial =>
+            {
                 Some(Met::Foreign(foreign.clone(), stranger.node))
             }
             _ => None,

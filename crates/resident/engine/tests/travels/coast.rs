@@ -46,7 +46,8 @@ impl Lodging for Disk {
     fn open(&mut self, network: &str, now: Now) -> Result<Engine, Problem> {
         let mut files = self.0.borrow_mut();
         let name = format!("file:/{}?vfs=memdb", Label::random().0);
-        let (name, _) = files.entry(network.into()).or_insert_with(|| (name.clone(), Database::open(name).unwrap()));
+        let (name, _) =
+            files.entry(network.into()).or_insert_with(|| (name.clone(), Database::open(name).unwrap()));
         Engine::open(Database::open(&*name)?, now)
     }
 }
@@ -76,7 +77,8 @@ impl Coast {
     pub fn new() -> (Self, usize) {
         let Survey { region, counties, .. } = Survey::parse(MAP).unwrap();
         let division = Division::new(region, &counties, 1, |part| OperatorKey::new([part as u8; 32]));
-        let mut coast = Self { now: Instant::ZERO, division, nodes: Vec::new(), people: Vec::new(), last_number: 0 };
+        let mut coast =
+            Self { now: Instant::ZERO, division, nodes: Vec::new(), people: Vec::new(), last_number: 0 };
         for county in [BAY, HILL, MOOR] {
             coast.sign(county, |plan| plan.region.nodes[0].site.apps = address(county).parse().ok());
         }
@@ -120,7 +122,10 @@ impl Coast {
         plan.follow([&*part.plan]);
         part.plan = Plan::open(&part.operator.sign(&plan), &part.operator.id()).unwrap().into();
         if let Some(node) = self.nodes.get_mut(county) {
-            node.handle(self.now, stack::Input::Plan(part.plan.clone(), Atlas::new(&part.plan).into(), Vec::new()));
+            node.handle(
+                self.now,
+                stack::Input::Plan(part.plan.clone(), Atlas::new(&part.plan).into(), Vec::new()),
+            );
             node.handle(self.now, stack::Input::SignedPlan { signed: part.signed().into(), installed: None });
         }
     }
@@ -135,7 +140,11 @@ impl Coast {
         self.people.push(Person { disk, device, wifi: None, sockets: BTreeMap::new(), news: Vec::new() });
         self.hand_plan(who, county);
         let home = self.division.parts[county].plan.region.nodes[0].name.clone();
-        self.ask::<()>(who, "", Command::CreateIdentity { name: format!("Person {who}"), home, is_walk_up: false });
+        self.ask::<()>(
+            who,
+            "",
+            Command::CreateIdentity { name: format!("Person {who}"), home, is_walk_up: false },
+        );
         who
     }
 
@@ -220,7 +229,9 @@ impl Coast {
         let Person { device, wifi, sockets, news, .. } = &mut self.people[who];
         for (&socket, (.., end)) in sockets.iter_mut() {
             end.handle_timeout(now).ok();
-            news.extend(std::iter::from_fn(|| end.poll_message(now)).map(|it| SocketEvent::Heard(socket, it)));
+            news.extend(
+                std::iter::from_fn(|| end.poll_message(now)).map(|it| SocketEvent::Heard(socket, it)),
+            );
         }
         if !news.is_empty() {
             device.handle_socket_events(reading, news.drain(..));
@@ -233,7 +244,11 @@ impl Coast {
                 Action::Dial(socket, to) => match wifi.filter(|&county| address(county) == to.address) {
                     Some(county) => {
                         let clock = GatewayClock { unix: reading.wall, run: county as u64, uptime: now };
-                        let gateway = Gateway { node: NodeId(0), plan_serial: self.division.parts[county].plan.serial, clock };
+                        let gateway = Gateway {
+                            node: NodeId(0),
+                            plan_serial: self.division.parts[county].plan.serial,
+                            clock,
+                        };
                         let end = NodeEnd::answer(now, [2; 32], &self.division.keys[county], gateway);
                         self.last_number += 1;
                         sockets.insert(socket, (county, AppConnection(self.last_number), end));

@@ -18,17 +18,23 @@ impl Coast {
     }
 
     fn call(&mut self, who: usize, words: &str) -> Message {
-        let call = Command::Call { label: Label::random(), words: words.into(), with_name: true, position: None };
+        let call =
+            Command::Call { label: Label::random(), words: words.into(), with_name: true, position: None };
         self.ask(who, &self.desks(who), call)
     }
 
     fn write_in_thread(&mut self, who: usize, network: &str, label: Label, words: &str) -> Placed {
-        self.ask(who, network, Command::Send { contact: DISPATCH.into(), label, content: Content::Text(words.into()) })
+        self.ask(
+            who,
+            network,
+            Command::Send { contact: DISPATCH.into(), label, content: Content::Text(words.into()) },
+        )
     }
 
     fn warn(&mut self, county: usize, words: &str) -> Alert {
         let wordings = vec![Wording { language: "en".into(), text: words.into() }];
-        let draft = AlertDraft { thread: None, wordings, lifetime_s: 86_400, is_test: false, area: Vec::new() };
+        let draft =
+            AlertDraft { thread: None, wordings, lifetime_s: 86_400, is_test: false, area: Vec::new() };
         let alert = self.ask(county, "", Command::IssueAlert { draft });
         self.run_s(2);
         alert
@@ -101,7 +107,10 @@ fn words_in_an_earlier_calls_thread_reach_the_desks_where_she_is_and_follow_that
         coast.go(ana, Some(to));
         let (thread, label) = (coast.network(from), Label::random());
         for _ in 0..2 {
-            assert_eq!(coast.write_in_thread(ana, &thread, label, "He has fainted").network, Some(coast.network(to)));
+            assert_eq!(
+                coast.write_in_thread(ana, &thread, label, "He has fainted").network,
+                Some(coast.network(to))
+            );
         }
         coast.run_s(2);
         assert_eq!(coast.texts(to, ""), ["He has fainted"]);

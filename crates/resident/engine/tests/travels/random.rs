@@ -36,11 +36,18 @@ fn journey(seed: u64) {
                 unheard.push(words);
             }
             6 if !threads.is_empty() => {
-                coast.write_in_thread(ana, &threads[rng.random_range(0..threads.len())], Label::random(), &words);
+                coast.write_in_thread(
+                    ana,
+                    &threads[rng.random_range(0..threads.len())],
+                    Label::random(),
+                    &words,
+                );
                 unheard.push(words);
             }
             7 => match order.take() {
-                Some(Alert { thread, .. }) => drop(coast.ask::<Alert>(HILL, "", Command::CancelAlert { thread })),
+                Some(Alert { thread, .. }) => {
+                    drop(coast.ask::<Alert>(HILL, "", Command::CancelAlert { thread }))
+                }
                 None => order = Some(coast.warn(HILL, &words)),
             },
             _ => coast.sign(rng.random_range(0..3), |_| {}),
@@ -48,7 +55,10 @@ fn journey(seed: u64) {
         let desks = if place == HILL { HILL } else { BAY };
         assert_eq!(coast.desks(ana), coast.network(desks), "{context}");
         let visits = Vec::from_iter(coast.status(ana).visits.into_iter().map(|it| it.network));
-        assert!(threads.iter().all(|it| it.is_empty() || visits.contains(it)), "an open call is hidden: {context}");
+        assert!(
+            threads.iter().all(|it| it.is_empty() || visits.contains(it)),
+            "an open call is hidden: {context}"
+        );
         coast.run_s(10);
         warnings = match (place, wifi) {
             (HILL, Some(_)) => Vec::from_iter(order.iter().map(|it| it.wordings[0].text.clone())),

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use crate::api::{Command, Content, Message, PAGE_ROWS, Problem, State};
 use crate::engine::sending::pack;
 use crate::link::Plea;
-use crate::api::{Command, Content, Message, PAGE_ROWS, Problem, State};
 use crate::{Engine, Now, party};
 
 /// Someone on the move may be far from a position that is older.
@@ -20,7 +20,8 @@ impl Engine {
                 Some(Plea { label: *label, words: words.clone(), with_name: true, position: None })
             }
             Command::SendAgain { message } => {
-                let has_failed = |it: &Message| matches!(it.state, State::Refused | State::Expired | State::Withheld);
+                let has_failed =
+                    |it: &Message| matches!(it.state, State::Refused | State::Expired | State::Withheld);
                 let plea = self.plea_of(self.store.message(*message).ok()?.filter(has_failed)?)?;
                 Some(Plea { label: plea.label.of_copy(), ..plea })
             }
@@ -52,7 +53,8 @@ impl Engine {
         }
         let words = pack(&Content::Emergency(plea.words.clone()), false)?;
         self.store.set_for_emergency(true);
-        let outcome = self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, plea.position));
+        let outcome =
+            self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, plea.position));
         self.store.set_for_emergency(false);
         outcome
     }

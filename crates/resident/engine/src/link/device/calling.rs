@@ -59,7 +59,8 @@ impl Device {
         let has_it = |network: &&str| self.app(network).is_some_and(|it| it.engine.call_for(&plea).is_some());
         let others = self.guests.keys().map(String::as_str).chain([OWN]).filter(|&it| it != network);
         let made_in = others.chain([network]).find(has_it);
-        let here = if network == self.place.network && app.status().can_call { network } else { self.desks() };
+        let here =
+            if network == self.place.network && app.status().can_call { network } else { self.desks() };
         let (is_repeat, here) = (made_in.is_some(), made_in.unwrap_or(here).to_owned());
         if here == network || self.take_plea(now, &here, &plea).is_err() {
             return self.command(now, network, command);
@@ -72,7 +73,8 @@ impl Device {
             _ = self.command(now, network, command);
         }
         let message = self.app(&here).and_then(|app| app.engine.call_for(&plea));
-        serde_json::to_value(message.map(|message| Placed { network: Some(here), message })).map_err(Problem::invalid)
+        serde_json::to_value(message.map(|message| Placed { network: Some(here), message }))
+            .map_err(Problem::invalid)
     }
 
     fn take_plea(&mut self, now: Now, network: &str, plea: &Plea) -> Result<(), Problem> {
