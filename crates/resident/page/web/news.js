@@ -104,7 +104,8 @@ export const tellNews = coalesced(async () => {
   if (messages.some((it) => it.is_emergency && !isTaken(it))) startSiren();
   else if (unseen.length > 0) chime();
   // A desk's window may have the focus while its chair is empty.
-  if (status().attention.unseen_emergencies + alarmsElsewhere() === 0 && !(isDesk && awaitsPerson()) && !isDeaf) stopSiren();
+  if (status().attention.unseen_emergencies + alarmsElsewhere() === 0 && !(isDesk && awaitsPerson()) && !isDeaf)
+    stopSiren();
   unseen.slice(0, MOST_NOTIFIED).forEach(tell);
 });
 
