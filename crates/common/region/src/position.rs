@@ -66,6 +66,31 @@ impl Position {
         })
     }
 
+    /// As a resident types or pastes it, which may be a `geo:` link. What may be half of a position is refused.
+    pub fn parse_typed(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        if let Some((_, link)) = text.split_once(':').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("geo"))
+        {
+            return Self::in_link(link).ok_or_else(|| "this link has no latitude and longitude".to_owned());
+        }
+        if Axis::Longitude.parse(text.trim_matches(['(', ')'])).is_ok() {
+            return Err("this may be only a latitude; type both numbers, such as 41.49, -71.31".to_owned());
+        }
+        Self::parse(text).map_err(|_| "type a latitude and a longitude, such as 41.49, -71.31".to_owned())
+    }
+
+    /// With `q=`, a map program marks that place, and the link's own is only where to search.
+    fn in_link(link: &str) -> Option<Self> {
+        let link = link.to_lowercase().replace("%2c", ",").replace("%20", " ").replace("%28", "(");
+        let place = link.split(['?', '&']).find_map(|it| it.strip_prefix("q=")).unwrap_or(&link);
+        let mut numbers = place.split(['?', ';', '(']).next()?.split(',');
+        let mut next =
+            |axis: Axis| axis.parse(numbers.next().filter(|it| it.trim().parse::<f64>().is_ok())?).ok();
+        let position = Self { latitude: next(Axis::Latitude)?, longitude: next(Axis::Longitude)? };
+        let is_on_earth = !link.contains(";crs=") || link.contains(";crs=wgs84");
+        Some(position).filter(|it| is_on_earth && (it.latitude, it.longitude) != (0.0, 0.0))
+    }
+
     /// The one way to cut the text in two that `read` can make sense of.
     pub fn parse_by(text: &str, read: impl Fn(&str, &str) -> Option<Self>) -> Result<Self, String> {
         let inner = text.trim().trim_start_matches('(').trim_end_matches(')');

@@ -53,6 +53,30 @@ fn a_pair_is_read_only_if_it_splits_in_one_way() {
 }
 
 #[test]
+fn a_typed_position_is_read_rightly_or_refused() {
+    let right = [
+        "41° 29.400; -71° 18.600",
+        "41°29'24\"N 71°18'36\"W",
+        "41,49; -71,31",
+        "41.49 -71.31",
+        "GEO:41.49,-71.31,12;u=5",
+        "geo:0.0,0.0?q=41.49,-71.31(Home)",
+        "geo:41,-71?z=3&q=41.49%2C-71.31",
+    ];
+    for text in right {
+        assert_eq!(
+            Position::parse_typed(text),
+            Ok(Position { latitude: 41.49, longitude: -71.31 }),
+            "{text}"
+        );
+    }
+    assert_eq!(Position::parse_typed("41.49, -71"), Ok(Position { latitude: 41.49, longitude: -71.0 }));
+    for text in ["41 29.5", "41,49", "geo:0,0", "geo:41,-71?q=12+Main+Street", "geo:1,2;crs=moon-2011", ""] {
+        assert!(Position::parse_typed(text).is_err(), "{text}");
+    }
+}
+
+#[test]
 fn degrees_become_kilometres_even_across_the_date_line() {
     let survey = Survey::parse(TWO).unwrap();
     // At 60° north, a degree of latitude is 111.41 km and one of longitude is 55.80 km.

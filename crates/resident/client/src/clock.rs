@@ -69,8 +69,10 @@ impl Readings {
     }
 
     pub fn after(&self, span: Duration) -> Self {
+        // A device that is behind its gateway may be put right, which is no sign that time has passed.
+        let device = if self.gateway - self.device > TOLERANCE { self.gateway } else { self.device };
         let [steady, counted, device, gateway] =
-            [self.steady, self.counted, self.device.max(self.passed), self.gateway.max(self.passed)]
+            [self.steady, self.counted, device.max(self.passed), self.gateway.max(self.passed)]
                 .map(|at| at + span);
         Self { steady, counted, device, gateway, ..*self }
     }

@@ -7,6 +7,8 @@ use crate::{card, words};
 
 /// A name costs air on each message that has it.
 const LONGEST_NAME_BYTES: usize = 60;
+/// What follows this much can only be a link's label.
+const LONGEST_POSITION_BYTES: usize = 1000;
 
 pub fn to_part(item: &Item) -> Result<Part, Problem> {
     let most = CheckIn::MOST_PEOPLE;
@@ -28,6 +30,12 @@ pub fn to_part(item: &Item) -> Result<Part, Problem> {
 
 pub fn position(Degrees { latitude, longitude }: Degrees) -> Result<Position, Problem> {
     Position::new([latitude, longitude]).ok_or_else(|| Problem::invalid("there is no such place on Earth"))
+}
+
+pub fn typed_position(text: &str) -> Result<Degrees, Problem> {
+    let read =
+        harbor_region::Position::parse_typed(&text[..text.floor_char_boundary(LONGEST_POSITION_BYTES)]);
+    read.map(|it| Degrees { latitude: it.latitude, longitude: it.longitude }).map_err(Problem::invalid)
 }
 
 /// `None` for any other part, and for one that no sound app would send.

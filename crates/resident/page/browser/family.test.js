@@ -46,6 +46,8 @@ for (const locale of LANGUAGES) {
       await ana.show("I’m safe", "Tell your family");
       await ana.dialog.getByLabel(t("How many of you?")).selectOption("3");
       await ana.inspect("check-in");
+      await ana.press("Did you ask for supplies earlier?");
+      await ana.dialog.getByLabel(t("I no longer need supplies")).waitFor();
       await ana.submit("Tell your family");
       for (const who of ["Ben", "Cai"]) {
         const { item, claimed_name } = await gets(who, "check_in");
@@ -112,7 +114,7 @@ for (const locale of LANGUAGES) {
       await ana.submit("Clear this conversation?", "Clear");
       await ana.back();
       await ana.show("I’m safe", "Tell your family");
-      await ana.press("Did you ask for supplies earlier?");
+      assert.equal(await ana.dialog.getByText(t("Did you ask for supplies earlier?")).isVisible(), false);
       await ana.click(ana.dialog.getByLabel(t("I no longer need supplies")));
       await ana.submit("Tell your family");
       await row("Cai", t("Delivered")).waitFor();

@@ -4,6 +4,42 @@
 /** @type {Record<string, string[]>} */
 export default {
   // Groups
+  "No treaty reaches the county of {names}, so what you write waits for them.": [
+    "Ningún tratado llega al condado de {names}, así que lo que usted escribe queda en espera.",
+    "Pa gen trete ki rive nan konte {names}, donk sa ou ekri pou yo ap tann.",
+    "没有协议通往 {names} 所在的县，您写给对方的内容只能等待。",
+  ],
+  "Whoever added you to this group may be anyone who has your card.": [
+    "Quien le añadió a este grupo puede ser cualquiera que tenga su tarjeta.",
+    "Moun ki ajoute w nan gwoup sa a ka nenpòt moun ki gen kat ou.",
+    "把您加入此群组的可能是任何持有您名片的人。",
+  ],
+  Leave: ["Salir", "Kite", "退出"],
+  "Others see it only if you add this contact to a group, or pass on their card.": [
+    "Otros solo lo ven si usted añade este contacto a un grupo o comparte su tarjeta.",
+    "Lòt moun wè l sèlman si ou ajoute kontak sa a nan yon gwoup, oswa si ou pase kat li.",
+    "只有当您把此联系人加入群组或转发其名片时，别人才会看到。",
+  ],
+  "A file must be smaller than {size}.": [
+    "Un archivo debe ocupar menos de {size}.",
+    "Yon fichye dwe pi piti pase {size}.",
+    "文件必须小于 {size}。",
+  ],
+  "this link has no latitude and longitude": [
+    "este enlace no tiene latitud y longitud",
+    "lyen sa a pa gen latitid ak lonjitid",
+    "此链接没有纬度和经度",
+  ],
+  "this may be only a latitude; type both numbers, such as 41.49, -71.31": [
+    "esto puede ser solo una latitud; escriba los dos números, como 41.49, -71.31",
+    "sa a ka yon latitid sèlman; tape toulede nimewo yo, tankou 41.49, -71.31",
+    "这可能只是纬度；请输入两个数字，例如 41.49, -71.31",
+  ],
+  "type a latitude and a longitude, such as 41.49, -71.31": [
+    "escriba una latitud y una longitud, como 41.49, -71.31",
+    "tape yon latitid ak yon lonjitid, tankou 41.49, -71.31",
+    "请输入纬度和经度，例如 41.49, -71.31",
+  ],
   "My earlier call for supplies is over": [
     "Mi petición anterior de suministros ha terminado",
     "Demann pwovizyon mwen te fè anvan an fini",
@@ -329,11 +365,6 @@ export default {
   "Not found": ["No encontrada", "Pa jwenn", "未找到"],
   "Type a position": ["Escribir una ubicación", "Tape yon pozisyon", "输入位置"],
   "Latitude and longitude": ["Latitud y longitud", "Latitid ak lonjitid", "纬度和经度"],
-  "Type two numbers, such as 41.49, -71.31.": [
-    "Escriba dos números, como 41.49, -71.31.",
-    "Tape de nonb, tankou 41.49, -71.31.",
-    "请输入两个数字，例如 41.49, -71.31。",
-  ],
   "This device could not find where it is.": [
     "Este dispositivo no pudo encontrar su ubicación.",
     "Aparèy sa a pa t ka jwenn ki kote li ye.",
@@ -1279,7 +1310,6 @@ export default {
     "您已有这张名片，名字是 {name}。",
   ],
   Name: ["Nombre", "Non", "姓名"],
-  "Only you see it.": ["Solo usted lo ve.", "Se ou sèlman ki wè l.", "只有您能看到。"],
   Add: ["Añadir", "Ajoute", "添加"],
   "Add this card": ["Añadir esta tarjeta", "Ajoute kat sa a", "添加这张名片"],
   "there is no card in this text": [

@@ -80,7 +80,7 @@ export type AlertState = "current" | "unsure" | "expired" | "cancelled" | "withd
 /**
  * What each command answers. Those that are not here answer null.
  */
-export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, make_group: Conversation, edit_group: Conversation, leave_group: Conversation, conversations: Array<Conversation>, family: Array<Relative>, bearing: Bearing, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
+export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, make_group: Conversation, edit_group: Conversation, leave_group: Conversation, conversations: Array<Conversation>, family: Array<Relative>, read_position: Degrees, bearing: Bearing, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
 
 export type Attachment = { name: string, size_bytes: number,
 /**
@@ -209,7 +209,7 @@ export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "ca
 /**
  * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact, a desk or a group.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "give_name", is_given: boolean, } | { "do": "set_family", contact: string, is_family: boolean, } | { "do": "family" } | { "do": "bearing", from: Degrees, to: Degrees, } | { "do": "unblock", contact: string, } | { "do": "make_group", label: Label, name: string, members: Array<string>, } | { "do": "edit_group", group: string, name?: string | null, add?: Array<string>, remove?: Array<string>, } | { "do": "leave_group", group: string, } | { "do": "conversations", search: string,
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "give_name", is_given: boolean, } | { "do": "set_family", contact: string, is_family: boolean, } | { "do": "family" } | { "do": "read_position", text: string, } | { "do": "bearing", from: Degrees, to: Degrees, } | { "do": "unblock", contact: string, } | { "do": "make_group", label: Label, name: string, members: Array<string>, } | { "do": "edit_group", group: string, name?: string | null, add?: Array<string>, remove?: Array<string>, } | { "do": "leave_group", group: string, } | { "do": "conversations", search: string,
 /**
  * Null gives all of them at once, as each message that comes between two pages changes their order.
  */
@@ -332,7 +332,11 @@ from: Member | null,
 /**
  * Of ours, one for each member to whom it went.
  */
-copies: Array<MemberCopy>, change: ListChange | null, };
+copies: Array<MemberCopy>,
+/**
+ * Of ours, how many members have no copy, leaving aside those whom the resident added later.
+ */
+left_out: number, change: ListChange | null, };
 
 export type GuestCommand = { "do": "visit", network: string, } | { "do": "as_guest", network: string, command: Command, };
 
@@ -349,7 +353,7 @@ people: number | null,
 /**
  * It takes the place of its sender's earlier calls for supplies, which otherwise stand.
  */
-replaces_need: boolean, } | { "kind": "ask" } | { "kind": "position", at: Degrees, } | { "kind": "card", name: string, card: string, };
+replaces_need: boolean, } | { "kind": "ask" } | { "kind": "need_ended" } | { "kind": "position", at: Degrees, } | { "kind": "card", name: string, card: string, };
 
 export type JsonValue = number | string | boolean | Array<JsonValue> | { [key in string]: JsonValue } | null;
 
@@ -391,11 +395,15 @@ export type Member = { key: string,
 /**
  * Unless they are a contact, it is the word of whoever added them, or empty.
  */
-name: string, is_contact: boolean, is_me: boolean, is_blocked: boolean, is_walk_up: boolean, standing: Standing,
+name: string, is_contact: boolean, is_me: boolean, is_blocked: boolean, is_walk_up: boolean,
 /**
- * Only in [`Group::members`].
+ * The resident has given their name to another key, so this one gets none of her posts.
  */
-card: string | null, };
+is_replaced: boolean, standing: Standing,
+/**
+ * These two only in [`Group::members`]. No treaty of the resident's county reaches theirs.
+ */
+lacks_treaty: boolean, card: string | null, };
 
 export type MemberCopy = { to: Member, state: State, };
 
@@ -565,7 +573,8 @@ largest_bytes: number | null,
 may_have_gone: boolean, };
 
 /**
- * Someone whom the resident checks in to, or who has checked in to her or asked after her.
+ * Someone whom the resident checks in to, who has her call for supplies, or who has checked in to her or asked after
+ * her. A message that has been erased is here without its words.
  */
 export type Relative = { conversation: Conversation,
 /**
@@ -573,19 +582,31 @@ export type Relative = { conversation: Conversation,
  */
 heard: Message | null, check_in: Message | null,
 /**
- * Their latest call for supplies, until they have said that it is over.
+ * Their calls for supplies, oldest first, until they have said that those are over, and the latest of them.
  */
-need: Message | null,
+needs: Array<Message>, need: Message | null,
 /**
- * The same two of the resident's to them.
+ * Their latest emergency, unless they have checked in as safe since.
  */
-our_check_in: Message | null, our_need: Message | null,
+emergency: Message | null,
 /**
- * When she asked after them, if nothing has come since.
+ * "I'm safe" is the latest that they are known to have written.
+ */
+is_safe: boolean,
+/**
+ * The app has been restored since their check-in, and its other device may have had a later word.
+ */
+is_from_backup: boolean,
+/**
+ * The same of the resident's to them.
+ */
+our_check_in: Message | null, our_needs: Array<Message>, our_need: Message | null,
+/**
+ * When she asked after them, if nothing has come that they wrote since.
  */
 asked: Message | null,
 /**
- * They have asked after her since her last check-in.
+ * They have asked after her since her last check-in that has not failed.
  */
 is_asking: boolean,
 /**

@@ -124,6 +124,10 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    pub(super) fn has_discarded(&self, handle: u32, number: u32) -> Result<bool, Error> {
+        Ok(self.blocked(handle)?.iter().any(|it| it.numbers.contains(&number)))
+    }
+
     /// Oldest first, as are the next.
     fn blocks(&self, handle: u32) -> Result<Vec<Block>, Error> {
         self.records.get_or_default(Table::Blocks, handle.into())

@@ -34,13 +34,17 @@ impl<S: Storage> Client<S> {
     pub fn set_trust(&mut self, now: Instant, key: &ResidentKey, trust: Trust) -> Result<(), Error> {
         let handle = self.book.handle_of(key).ok_or(Error::UnknownContact)?;
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
+        self.edit_contact(key, |contact| contact.trust = trust)?;
         if (was == Trust::Blocked) != (trust == Trust::Blocked) {
+            self.book.newly_named.push(handle);
             self.time_block(now, handle, was == Trust::Blocked)?;
             if was == Trust::Blocked {
                 self.unblock_in_groups(now, *key);
+            } else {
+                self.stop_posts_to(now, key, |_, is_saved| !is_saved)?;
             }
         }
-        self.edit_contact(key, |contact| contact.trust = trust)
+        Ok(())
     }
 
     /// Whether anything has come from them, be it only a receipt.
@@ -73,8 +77,17 @@ impl<S: Storage> Client<S> {
         if let Some(handle) = self.recognize(card)? {
             return self.hear_of_home(handle, card.home).and(Ok(handle));
         }
+        self.begin(card, Trust::Accepted)
+    }
+
+    /// Begins a conversation with someone who is no contact. Returns its handle, unless there was one already.
+    pub fn meet_stranger(&mut self, card: Card) -> Result<Option<u32>, Error> {
+        self.recognize(card)?.is_none().then(|| self.begin(card, Trust::Stranger)).transpose()
+    }
+
+    fn begin(&mut self, card: Card, trust: Trust) -> Result<u32, Error> {
         let pair = pair_secret(&self.identity, &card.key).ok_or(Error::UnusableKey)?;
-        let conversation = self.meet(card, Trust::Accepted, pair)?;
+        let conversation = self.meet(card, trust, pair)?;
         let handle = conversation.handle;
         self.events.push(Event::Contact(conversation.contact.clone()));
         self.book.add(conversation);

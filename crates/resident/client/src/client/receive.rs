@@ -7,7 +7,7 @@ use super::Client;
 use crate::seal::{TAG_BYTES, pair_secret};
 use crate::state::Conversation;
 use crate::wire::{Extras, Form, Header, Sender};
-use crate::{Card, Discard, Error, Event, Storage, Trust};
+use crate::{Card, Discard, Error, Event, Storage};
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -162,7 +162,9 @@ impl<S: Storage> Client<S> {
 
     fn receive_from_stranger(&mut self, from: Introduced, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let pair = pair_secret(&self.identity, &from.card.key).ok_or(Discard::Unopened)?;
-        let conversation = self.meet(from.card, Trust::Stranger, pair).map_err(|_| Discard::OverLimit)?;
+        let conversation = self
+            .meet(from.card, self.trust_in_roster(&from.card.key)?, pair)
+            .map_err(|_| Discard::OverLimit)?;
         self.receive_first(from, conversation, incoming)
     }
 
@@ -174,10 +176,13 @@ impl<S: Storage> Client<S> {
         incoming: &Incoming<'_>,
     ) -> Result<(), Stop> {
         let first_event = self.events.staged.len();
-        self.receive_as(Some(from), &mut conversation, incoming)?;
+        let outcome = self.receive_as(Some(from), &mut conversation, incoming);
+        if !matches!(outcome, Ok(()) | Err(Stop::Discard(Discard::Blocked))) {
+            return outcome;
+        }
         self.events.staged.insert(first_event, Event::Contact(conversation.contact.clone()));
         self.book.add(conversation);
-        Ok(())
+        outcome
     }
 
     /// What the envelope says of its sender holds only if it opens.

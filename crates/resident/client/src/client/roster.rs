@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::ToNode;
-use harbor_bundle::{Instant, Kind};
+use harbor_bundle::{Instant, Kind, ResidentKey};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
@@ -113,6 +113,17 @@ impl<S: Storage> Client<S> {
             }
         }
         Ok(has_any)
+    }
+
+    /// The trust of someone who is met anew. The device that a backup is from may have blocked them since.
+    pub(super) fn trust_in_roster(&self, key: &ResidentKey) -> Result<Trust, Error> {
+        let (rows, mut is_blocked) =
+            (self.was_restored().then(|| self.records.rows(Table::Forgotten)), false);
+        for row in rows.transpose()?.unwrap_or_default() {
+            let entry: Entry = self.records.get(Table::Forgotten, row)?;
+            is_blocked = if entry.card.key == *key { entry.is_blocked } else { is_blocked };
+        }
+        Ok(if is_blocked { Trust::Blocked } else { Trust::Stranger })
     }
 
     /// A stand-in may have been identified since, or we may have met its owner anew and never heard of the alias.

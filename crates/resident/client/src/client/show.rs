@@ -179,7 +179,9 @@ impl<S: Storage> Client<S> {
                 self.events.push(Event::Pending { from, positions: positions.clone() });
                 // Who introduces themselves has had no receipt, and nor has one whom we first met after the restore.
                 let is_introduced = matches!(incoming.header.form, Form::Introduction { .. });
+                // One that a block discarded stays unconfirmed, whatever was confirmed after it.
                 let is_unconfirmed = entry.settled > 0
+                    && !self.has_discarded(conversation.handle, entry.settled.saturating_add(1))?
                     || is_introduced && (entry.come.restored_at.is_none() || entry.come.is_former)
                     || conversation.inbox.is_of_this_life;
                 if self.was_restored() && is_unconfirmed {

@@ -247,6 +247,14 @@ impl Log {
             (upper.mark, upper.name) = (entry.come.parent, line.name_of_parent());
             upper.narrow(entry.expiry);
         }
+        // A withdrawn run may have cut the gap of its ancestors in parts already, and have given those their marks.
+        let is_parent =
+            |it: &Line| it.last + 1 == line.first && it.mark.is_some() && it.mark == entry.come.parent;
+        if self.lines[..index].last().is_some_and(is_parent) {
+            let count = if self.is_straight() { index } else { 1 };
+            let gaps = self.lines[..index].iter_mut().rev().take(count).take_while(|it| it.is_gap());
+            gaps.for_each(|gap| gap.narrow(entry.expiry));
+        }
         match self.lines.remove(index).pos {
             Some(pos) if !entry.is_copy => {
                 self.lines.insert(index, Line { pos: Some(pos), ..line });

@@ -92,6 +92,10 @@ impl Outbox {
         self.drafts_for(handle).next().is_some()
     }
 
+    pub fn drafts(&self) -> impl Iterator<Item = u64> {
+        self.drafts.iter().map(|&(_, serial)| serial)
+    }
+
     pub fn drafts_for(&self, handle: u32) -> impl Iterator<Item = u64> {
         self.drafts.range((handle, 0)..=(handle, u64::MAX)).map(|&(_, serial)| serial)
     }

@@ -197,6 +197,29 @@ fn a_word_that_is_owed_to_a_group_waits_for_room_and_stops_no_emergency() -> Res
 }
 
 #[test]
+fn a_long_history_is_upgraded_on_a_full_device() -> Result<()> {
+    with_own_mounts("full_device::a_long_history_is_upgraded_on_a_full_device", || {
+        let town = Town::dark()?;
+        let device = Device::mount(&town, 128)?;
+        let database = harbor_engine::Database::open(crate::old_store::install(&town, 6, "Ana")?)?;
+        database.execute_batch(
+            "WITH RECURSIVE each (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM each WHERE n < 60000)
+            INSERT INTO message (revision, contact, label, state, at_ms, written_at_ms, text)
+            SELECT -n, key, n, 'delivered', 0, 0, 'See you' FROM each, contact WHERE name = 'Ben'",
+        )?;
+        fs::write(device.0.join("app.reserve"), vec![1; 2 * EMERGENCY_BYTES as usize])?;
+        device.fill()?;
+        let mut ana = town.open("Ana")?;
+        ana.send("Ben", emergency("The roof is off"))?;
+        assert_eq!(ana.texts("Ben")?.pop().as_deref(), Some("The roof is off"));
+        drop(ana);
+        fs::remove_file(device.0.join("videos"))?;
+        drop(town.open("Ana")?);
+        Ok(database.execute_batch("SELECT 1 FROM message INDEXED BY message_in_thread LIMIT 0")?)
+    })
+}
+
+#[test]
 fn a_full_device_reads_and_calls_for_help_and_loses_nothing() -> Result<()> {
     with_own_mounts("full_device::a_full_device_reads_and_calls_for_help_and_loses_nothing", play)
 }

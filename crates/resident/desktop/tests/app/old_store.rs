@@ -18,7 +18,7 @@ fn sample(version: u32, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stores/v{version}-{}.db", name.to_lowercase()))
 }
 
-fn install(town: &Town, version: u32, name: &str) -> Result<PathBuf> {
+pub fn install(town: &Town, version: u32, name: &str) -> Result<PathBuf> {
     Folder::open(&town.path(name))?;
     let database = town.path(name).join("app.db");
     fs::write(&database, fs::read(sample(version, name))?)?;

@@ -127,6 +127,10 @@ pub enum Command {
     },
     /// All the [`super::Relative`]s.
     Family,
+    /// The [`Degrees`] of a position that was typed.
+    ReadPosition {
+        text: String,
+    },
     /// The [`super::Bearing`] of one place from another.
     Bearing {
         from: Degrees,

@@ -30,7 +30,8 @@ pub struct Member {
     /// The resident has given their name to another key, so this one gets none of her posts.
     pub is_replaced: bool,
     pub standing: Standing,
-    /// Only in [`Group::members`].
+    /// These two only in [`Group::members`]. No treaty of the resident's county reaches theirs.
+    pub lacks_treaty: bool,
     pub card: Option<String>,
 }
 
@@ -53,6 +54,8 @@ pub struct GroupLine {
     pub from: Option<Member>,
     /// Of ours, one for each member to whom it went.
     pub copies: Vec<MemberCopy>,
+    /// Of ours, how many members have no copy, leaving aside those whom the resident added later.
+    pub left_out: u32,
     pub change: Option<ListChange>,
 }
 

@@ -26,6 +26,7 @@ struct Answers {
     leave_group: Conversation,
     conversations: Vec<Conversation>,
     family: Vec<Relative>,
+    read_position: Degrees,
     bearing: Bearing,
     search: Vec<Found>,
     emergencies: Vec<Found>,

@@ -70,7 +70,7 @@ fn name_before(text: &str) -> String {
         }
         None => {
             let mut lines =
-                text.lines().rev().map(|line| line.trim_start_matches(|c| c == '>' || is_frill(c)));
+                text.rsplit(['\n', '\r']).map(|line| line.trim_start_matches(|c| c == '>' || is_frill(c)));
             lines.find(|line| !line.is_empty()).unwrap_or("").trim_end_matches(is_frill).to_owned()
         }
     };
@@ -79,7 +79,12 @@ fn name_before(text: &str) -> String {
 
 /// Mail's quoted-printable, as far as it touches a card or a link.
 fn unquote(text: &str) -> String {
-    text.replace("=\r\n", "").replace("=\n", "").replace("=20", " ").replace("=3A", ":").replace("=3D", "=")
+    text.replace("=\r\n", "")
+        .replace("=\n", "")
+        .replace("=\r", "")
+        .replace("=20", " ")
+        .replace("=3A", ":")
+        .replace("=3D", "=")
 }
 
 fn unescape(text: &str) -> String {

@@ -33,7 +33,7 @@ impl Engine {
             return;
         }
         let is_all_here = unanswered as usize <= self.held.deliveries() && (waiting == 0 || unanswered > 0);
-        let is_done = is_all_here && self.held.deadline().is_none() || self.left_file_at.is_some();
+        let is_done = is_all_here && !self.held.awaits_plan() || self.left_file_at.is_some();
         self.held.collection = if is_done { Collection::Done } else { Collection::Open };
     }
 }

@@ -59,6 +59,7 @@ impl Engine {
             Command::GiveName { is_given } => self.give_name(is_given).map(done),
             Command::SetFamily { contact, is_family } => self.set_family(&contact, is_family).map(done),
             Command::Family => answer(self.family()?),
+            Command::ReadPosition { text } => answer(item::typed_position(&text)?),
             Command::Bearing { from, to } => {
                 item::position(from).and(item::position(to))?;
                 answer(places::bearing(from, to))

@@ -4,7 +4,7 @@ use harbor_client::{Card, PrintedCard};
 
 use super::setup::checked_name;
 use super::{Engine, Region};
-use crate::api::{Cause, Conversation, Offer, Problem, Trust};
+use crate::api::{Cause, Conversation, Offer, Party, Problem, Trust};
 use crate::store::Known;
 use crate::words::{is_same_name, looks_like};
 use crate::{card, party};
@@ -151,22 +151,33 @@ impl Engine {
         // Whoever holds the old key now is no longer the person who was verified or accepted.
         if let Some(holder) = holder.filter(|holder| holder.trust != Trust::Blocked) {
             client.set_trust(now, &holder.card.key, harbor_client::Trust::Stranger)?;
-            client.stop_posts_to(now, &holder.card.key, None)?;
+            client.stop_posts_to(now, &holder.card.key, |_, _| true)?;
         }
         client.drive(now)?;
         self.conversation(card)
     }
 
     pub(super) fn set_trust(&mut self, contact: &str, trust: Trust) -> Result<(), Problem> {
+        let card = self.find(contact).or_else(|absent| self.fellow_member(contact)?.ok_or(absent))?;
+        self.outdate_backup()?;
+        if party::of(&card.key) == Party::Group && trust == Trust::Accepted {
+            return Ok(self.store.note_used_name(&card.key, true)?);
+        }
         let trust = match trust {
             Trust::Stranger => harbor_client::Trust::Stranger,
             Trust::Accepted => harbor_client::Trust::Accepted,
             Trust::Verified => harbor_client::Trust::Verified,
             Trust::Blocked => harbor_client::Trust::Blocked,
         };
-        let (now, key) = (self.now, self.find(contact)?.key);
-        self.outdate_backup()?;
-        Ok(self.resident()?.0.set_trust(now, &key, trust)?)
+        let unmet = self.fellow_member(&hex::encode(card.key.0))?;
+        let (now, (client, _)) = (self.now, self.resident()?);
+        unmet.into_iter().try_for_each(|card| client.meet_stranger(card).map(drop))?;
+        Ok(client.set_trust(now, &card.key, trust)?)
+    }
+
+    /// Nothing need have passed between the two yet.
+    fn fellow_member(&self, key: &str) -> Result<Option<Card>, Problem> {
+        Ok(party::key(key).map_or(Ok(None), |key| self.store.card_in_any_group(key))?)
     }
 
     pub(super) fn unblock(&mut self, contact: &str) -> Result<(), Problem> {

@@ -115,6 +115,8 @@ impl Engine {
         let (mut group, region) = (self.store.group(key)?, self.viewer()?.1);
         for member in &mut group.members {
             let card = key_of(member).zip(self.store.home_of_member(key, member)?);
+            member.lacks_treaty =
+                card.is_some_and(|(_, home)| home.is_abroad() && region.county_of(home).is_none());
             member.card =
                 card.map(|(key, home)| region.print(Card { key, home }, member.is_walk_up).to_string());
         }
@@ -175,17 +177,25 @@ impl Engine {
         let mut owed = self.store.copies(original)?;
         owed.retain(|copy| copy.is_owed);
         let Some(mut label) = self.store.label_of(original)? else { return Ok(None) };
-        while self.store.message_labelled(label)?.is_some() {
-            label = label.of_copy();
+        let (mut lacking, mut latest) = (Vec::from_iter(owed.iter().map(|copy| copy.member)), label);
+        // The app may have stopped after it sent a copy, and before it noted that.
+        while let Some(post) = self.store.message_labelled(label)? {
+            let copies = if post.id == original { Vec::new() } else { self.store.copies(post.id)? };
+            lacking.retain(|&member| copies.iter().all(|copy| copy.member != member));
+            (latest, label) = (label, label.of_copy());
         }
-        self.post(to, label, content, Some(owed.iter().map(|copy| copy.member).collect()))?;
+        if !lacking.is_empty() {
+            self.post(to, label, content, Some(lacking))?;
+            latest = label;
+        }
+        self.store.mark_repeat(latest)?;
         for copy in owed {
             // One that is only overdue is still being sent.
             let now = self.now;
             self.resident()?.0.cancel(now, copy.label.into())?;
             self.store.mark_copy_resent(copy.label)?;
         }
-        Ok(self.store.message_labelled(label)?)
+        Ok(self.store.message_labelled(latest)?)
     }
 }
 

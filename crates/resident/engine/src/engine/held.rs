@@ -2,6 +2,10 @@
 //!
 //! The plan has the key for calls, the dispatchers and the gateways' places, so an app that has just attached takes its
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
+//!
+//! A post that was written with no gateway waits in the same way for the mail that is there, which may remove a member.
+
+use std::time::Duration;
 
 use harbor_bundle::app::{Bulletin, ToApp};
 use harbor_bundle::{Call, Instant};
@@ -10,10 +14,14 @@ use super::Engine;
 use super::collecting::Collection;
 use crate::api::{PLAN_WAIT, Problem};
 
+/// A photo in the mailbox holds a post up for no longer than this.
+const MAIL_WAIT: Duration = Duration::from_secs(10);
+
 /// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
 #[derive(Default)]
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
+    awaits_mail_until: Option<Instant>,
     packets: Vec<ToApp>,
     /// CAP files are applied to these once the gateway has given them all.
     has_new_alerts: bool,
@@ -34,8 +42,12 @@ impl Held {
         self.packets.iter().filter(|packet| matches!(packet, ToApp::Deliver(_))).count()
     }
 
+    pub fn awaits_plan(&self) -> bool {
+        self.awaits_plan_until.is_some()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.awaits_plan_until
+        self.awaits_plan_until.into_iter().chain(self.awaits_mail_until).min()
     }
 }
 
@@ -55,6 +67,7 @@ impl Engine {
     pub(super) fn pass_to_client(&mut self, packet: ToApp) -> Result<(), Problem> {
         if packet == ToApp::Attached {
             self.held.await_plan(self.now);
+            self.held.awaits_mail_until = self.has_unsealed_post(None).then(|| self.now + MAIL_WAIT);
         }
         if let ToApp::Backlog { unanswered, waiting } = packet {
             self.hear_backlog(unanswered, waiting);
@@ -74,13 +87,24 @@ impl Engine {
             self.apply_cap_to_latecomers()?;
         }
         self.held.awaits_plan_until.take_if(|until| *until <= self.now);
+        if self.held.awaits_mail_until.is_some_and(|until| until <= self.now || self.collect()) {
+            (self.held.awaits_mail_until, self.held.collection) = (None, Collection::Open);
+        }
         std::mem::take(&mut self.held.packets).into_iter().try_for_each(|packet| self.pass_to_client(packet))
     }
 
+    /// A store that fails is reported by its next use.
+    fn has_unsealed_post(&self, up_to: Option<u64>) -> bool {
+        self.client.as_ref().is_some_and(|client| client.has_unsealed_post(up_to).unwrap_or(false))
+    }
+
     fn must_hold(&self, packet: &ToApp) -> bool {
-        let awaits_plan = self.held.awaits_plan_until.is_some();
+        let awaits_plan = self.held.awaits_plan();
         match packet {
             ToApp::Desk { .. } | ToApp::Calls(_) => awaits_plan,
+            &ToApp::Admitted { request } => {
+                self.held.awaits_mail_until.is_some() && self.has_unsealed_post(Some(request))
+            }
             ToApp::Deliver(delivery) => {
                 let envelope = &delivery.envelope;
                 awaits_plan && harbor_client::is_about_calls(envelope)

@@ -63,15 +63,13 @@ impl Engine {
         Ok(client.drive(now)?)
     }
 
-    /// Any message may be the first to arrive, so each has the resident's name until something has come back.
-    /// What came back for a group doesn't count, as its messages have no name. A name never keeps a message from going.
+    /// Any message may be the first to arrive, so each has the resident's name until one of them is confirmed.
+    /// A name never keeps a message from going.
     pub(super) fn with_own_name(&mut self, to: Card, body: Body) -> Result<Body, Problem> {
         let is_to_desk = self.viewer()?.1.desk(&to.key).is_some();
         // The plan names a dispatcher.
         let is_withheld = !self.gives_name || self.is_desk() || is_to_desk && self.shares_name == Some(false);
-        let is_first =
-            !self.resident()?.0.has_heard_from(&to.key)? || self.store.is_only_fellow_member(&to.key)?;
-        if is_withheld || !is_first {
+        if is_withheld || !self.store.lacks_own_name(&to.key)? {
             return Ok(body);
         }
         let named = body.clone().with(Part::Name(item::short_name(&self.name)));

@@ -94,15 +94,20 @@ impl Store {
     }
 
     fn skip_revisions(&self, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        let before = revisions.0;
         revisions.0 += LEAST_LEAP + i64::from(u32::from_le_bytes(crate::random())) * 16;
-        self.run("UPDATE profile SET first_revision = ?", [revisions.0])
+        self.run("INSERT INTO leap VALUES (?, ?)", [before, revisions.0])
     }
 
-    /// The revision to go on from, for a reader who has seen `revision`. One that this store has not reached is
-    /// another copy's, so all that has changed since the take-over is new to them.
+    /// The revision to go on from, for a reader who has seen `revision`. One that this store has skipped or not reached
+    /// is another copy's. If that is the copy that we took over from, all since then is new to them. Any other may have
+    /// parted from us at the earliest take-over.
     pub fn known_revision(&self, revision: i64) -> rusqlite::Result<i64> {
-        let sql = "SELECT iif(?1 > revision, first_revision, ?1) FROM profile";
-        Ok(self.value(sql, [revision])?.unwrap_or(revision))
+        let sql =
+            "SELECT coalesce((SELECT after FROM leap WHERE ?1 > before AND ?1 < min(before + ?2, after)),
+            iif(?1 > revision OR EXISTS (SELECT 1 FROM leap WHERE ?1 > before AND ?1 < after),
+                (SELECT coalesce(min(after), 0) FROM leap), ?1)) FROM profile";
+        Ok(self.value(sql, [revision, LEAST_LEAP])?.unwrap_or(revision))
     }
 
     /// It may have filled any gap.
@@ -123,9 +128,20 @@ impl Store {
         let left_out = if with_files { Vec::new() } else { harbor_client::file_records(source.clone())? };
         let left_out = left_out.iter().map(u64::to_string).collect::<Vec<_>>().join(",");
         let transaction = self.db.unchecked_transaction()?;
-        for table in ["profile", "record", "contact", "message", "memo", "erased_label", "member", "copy"]
-            .into_iter()
-            .chain(with_files.then_some("attachment"))
+        for table in [
+            "profile",
+            "record",
+            "contact",
+            "message",
+            "memo",
+            "erased_label",
+            "member",
+            "copy",
+            "leap",
+            "sqlite_sequence",
+        ]
+        .into_iter()
+        .chain(with_files.then_some("attachment"))
         {
             self.db.execute(&format!("DELETE FROM {table}"), [])?;
             let clause =

@@ -46,6 +46,10 @@ const IS_ONLY_A_MEMBER: &str = "trust = 'stranger' AND key IN (SELECT key FROM m
     SELECT 1 FROM message WHERE coalesce(group_key, contact) = +key
         AND (label IS NOT NULL OR state IN ('received', 'folded', 'unreadable')))";
 
+/// The resident is not in it, and has cleared it.
+const IS_SPENT_GROUP: &str = "NOT is_joined AND key IN (SELECT group_key FROM member) AND NOT EXISTS (
+    SELECT 1 FROM message WHERE coalesce(group_key, contact) = +key AND state != 'vacant')";
+
 impl Known {
     /// A desk or a card, before there is any conversation.
     pub fn unmet(card: Card) -> Self {
@@ -90,7 +94,7 @@ impl Store {
     /// Otherwise the blocked come last.
     pub fn contacts(&self, with_emergencies: bool) -> rusqlite::Result<Vec<Known>> {
         let clause = format!(
-            "NOT ({IS_ONLY_A_MEMBER}) AND (? OR NOT EXISTS (SELECT 1 {OLDEST_OPEN}))
+            "NOT ({IS_ONLY_A_MEMBER}) AND NOT ({IS_SPENT_GROUP}) AND (? OR NOT EXISTS (SELECT 1 {OLDEST_OPEN}))
                 ORDER BY (SELECT written_at_ms {OLDEST_OPEN}) NULLS LAST,
                 (SELECT id {OLDEST_OPEN}), trust = 'blocked', activity DESC"
         );
@@ -106,7 +110,14 @@ impl Store {
             "SELECT key, home, name, former_name, trust, unblocked_trust, cleared, is_walk_up, we_agreed,
                 is_family, given_name, claimed_name, is_from_backup FROM contact WHERE {clause}"
         );
-        self.rows(&sql, params, read_known)
+        self.rows(&sql, params, |row| {
+            let mut known = read_known(row)?;
+            known.claimed_name = self.unless_a_desks(known.claimed_name);
+            if crate::party::group_id(&known.card.key).is_some() {
+                known.given_name = self.unless_a_desks(known.given_name);
+            }
+            Ok(known)
+        })
     }
 
     pub fn outstanding(&self, key: &ResidentKey) -> rusqlite::Result<Outstanding> {

@@ -1,12 +1,11 @@
-//! The items and names that messages carry, and who the relatives are.
+//! The items that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
 use harbor_client::{CheckIn, Part};
 
 use super::{Known, Revisions, Spelt, Store};
 use crate::api::{Degrees, Directions, Item, Message};
-use crate::words::looks_like;
-use crate::{item, party, places};
+use crate::{item, places};
 
 /// They are of the resident's family, or a check-in or a question has passed between the two.
 const IS_RELATIVE: &str = "(is_family OR EXISTS (SELECT 1 FROM message INDEXED BY message_item
@@ -17,11 +16,8 @@ const IS_RELATIVE: &str = "(is_family OR EXISTS (SELECT 1 FROM message INDEXED B
 impl Store {
     /// Returns whether the line now has an item.
     pub(super) fn take_parts(&self, id: i64, parts: &[Part], is_theirs: bool) -> rusqlite::Result<bool> {
-        for part in parts.iter().filter(|_| is_theirs) {
-            if let Part::Name(name) = part {
-                self.note_claimed_name(id, &item::short_name(name))?;
-            }
-        }
+        let name = parts.iter().find_map(|it| if let Part::Name(name) = it { Some(&**name) } else { None });
+        self.take_name(id, name, is_theirs)?;
         let Some(item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
         if is_theirs && matches!(item, Item::CheckIn { .. }) {
             let sql =
@@ -47,18 +43,6 @@ impl Store {
             self.run("UPDATE message SET is_resent = 1, revision = ? WHERE id = ?", (revisions.take(), id))?;
         }
         Ok(())
-    }
-
-    /// Nobody may pass for a desk, even with a warning.
-    fn note_claimed_name(&self, message: i64, name: &str) -> rusqlite::Result<()> {
-        let plan = self.plan.borrow();
-        let desks = plan.iter().flat_map(|plan| &plan.region.desks).map(|desk| &*desk.name);
-        if desks.chain(["", party::DISPATCH_NAME]).any(|taken| looks_like(name, taken)) {
-            return Ok(());
-        }
-        let sql =
-            "UPDATE contact SET claimed_name = ? WHERE key = (SELECT contact FROM message WHERE id = ?)";
-        self.run(sql, (name, message))
     }
 
     pub(super) fn directions(&self, to: Degrees) -> Directions {

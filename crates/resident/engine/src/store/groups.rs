@@ -8,6 +8,7 @@ use harbor_client::{Event, Group, GroupChange, GroupEvent, GroupId, InGroup, Mes
 use serde::{Deserialize, Serialize};
 
 use super::events::Place;
+use super::members::IS_REPLACED;
 use super::{Revisions, Spelt, Store};
 use crate::api::{Standing, State};
 use crate::party;
@@ -33,6 +34,9 @@ impl Store {
         match event {
             Event::Group(GroupEvent::Changed { group, by, changes }) => {
                 self.put_list(group, revisions)?;
+                if changes.contains(&GroupChange::Added(group.me)) {
+                    by.iter().try_for_each(|by| self.accept_if_known(group.id, by))?;
+                }
                 self.tell_of_changes(group.id, *by, changes, revisions)?;
             }
             Event::Group(GroupEvent::Posted { id, group, body, copies }) => {
@@ -58,8 +62,15 @@ impl Store {
 
     fn begin_group(&self, id: GroupId, revisions: &mut Revisions) -> rusqlite::Result<String> {
         let key = hex::encode(party::group(id).0);
-        let sql = "INSERT OR IGNORE INTO contact (key, home, name, trust, activity) VALUES (?, 0, '', 'accepted', ?)";
+        let sql = "INSERT OR IGNORE INTO contact (key, home, name, trust, activity) VALUES (?, 0, '', 'stranger', ?)";
         self.run(sql, (&key, revisions.take())).and(Ok(key))
+    }
+
+    /// A group is a request, unless a contact or a desk has added the resident.
+    fn accept_if_known(&self, group: GroupId, by: &ResidentKey) -> rusqlite::Result<()> {
+        let sql = "UPDATE contact SET trust = 'accepted' WHERE key = ?
+            AND (? OR (SELECT trust FROM contact WHERE key = ?) IN ('accepted', 'verified'))";
+        self.run(sql, (hex::encode(party::group(group).0), self.is_desk(by), hex::encode(by.0)))
     }
 
     fn put_list(&self, group: &Group, revisions: &mut Revisions) -> rusqlite::Result<()> {
@@ -71,7 +82,8 @@ impl Store {
         let standing = |key| if group.unaware.contains(key) { Standing::Unaware } else { Standing::Listed };
         let members = group.members.iter().map(|member| (member, standing(&member.card.key)));
         for (member, standing) in members.chain(group.former.iter().map(|it| (it, Standing::Unlisted))) {
-            let sql = "INSERT INTO member VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE
+            let sql = "INSERT INTO member (group_key, key, home, name, is_walk_up, is_me, standing)
+                VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE
                 SET home = ?3, name = iif(?4 = '', name, ?4), is_walk_up = ?5, standing = ?7";
             let (who, name) = (hex::encode(member.card.key.0), crate::words::without_padding(&member.name));
             let is_me = member.card.key == group.me;
@@ -105,6 +117,11 @@ impl Store {
         }
         let (thread, revision) = (party::group(group), revisions.take());
         let line = self.put(&thread, Place::Notice, State::ListChanged, revision)?;
+        for key in &stored.added {
+            let sql = "UPDATE member SET added_by_us_at = ?1 WHERE group_key = ?2 AND key = ?3
+                AND (SELECT is_me FROM member WHERE group_key = ?2 AND key = ?4)";
+            self.run(sql, (line, hex::encode(thread.0), key, &stored.by))?;
+        }
         self.run("UPDATE message SET list_change = ? WHERE id = ?", (Spelt(stored), line))?;
         self.run("UPDATE contact SET activity = ? WHERE key = ?", (revision, hex::encode(thread.0)))
     }
@@ -134,6 +151,11 @@ impl Store {
     /// Call once all of a commit's lines are there. Of those that are settled, a group gets only the ones that came
     /// since their sender's last message to it.
     pub(super) fn share_gaps(&self, event: &Event, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        if let Event::Forked { from, pos } = event {
+            let sql = "UPDATE message SET awaited_in = (SELECT replace(group_concat(DISTINCT group_key), ',', '') FROM message
+                WHERE contact = ?1 AND state = 'received') WHERE contact = ?1 AND pos = ?2";
+            return self.run(sql, (hex::encode(from.0), pos.cast_signed()));
+        }
         let Event::Shown { from, pos, body, .. } = event else { return Ok(()) };
         let Some(InGroup::Post(id) | InGroup::Upkeep(id)) = body.in_group() else { return Ok(()) };
         let key = hex::encode(party::group(id).0);
@@ -159,12 +181,24 @@ impl Store {
             "UPDATE message SET state = copy.state, overdue = copy.overdue, refusal = copy.refusal FROM copy
             WHERE copy.label = ? AND id = copy.message AND message.label IS NOT NULL RETURNING message.label";
         let Some(post) = self.value::<i64>(sql, [copy])? else { return Ok(false) };
+        let was_waiting =
+            self.value("SELECT state = 'waiting' FROM copy WHERE label = ?", [copy])? == Some(true);
         *id = MessageId(post.cast_unsigned());
         self.record(&event, revisions)?;
         let sql =
             "UPDATE copy SET state = message.state, overdue = message.overdue, refusal = message.refusal
             FROM message WHERE copy.label = ? AND id = copy.message";
         self.run(sql, [copy])?;
+        if was_waiting && matches!(event, Event::Cancelled { .. }) {
+            // It was stopped for someone who is to get no posts, so the others' copies are all that the line is about.
+            let sql = format!(
+                "DELETE FROM copy WHERE label = ?1 AND (SELECT count(*) FROM copy AS any WHERE any.message = copy.message) > 1
+                AND EXISTS (SELECT 1 FROM member JOIN contact USING (key) WHERE key = copy.member
+                    AND group_key = (SELECT contact FROM message WHERE id = copy.message)
+                    AND (standing = 'unlisted' OR trust = 'blocked' OR {IS_REPLACED}))"
+            );
+            self.run(&sql, [copy])?;
+        }
         let sql = "UPDATE message SET (state, overdue, refusal, is_resent) = (
             SELECT state, overdue, refusal, is_resent FROM copy WHERE copy.message = id ORDER BY state = 'delivered', is_resent,
                 instr('waiting refused withheld saved expired cancelled', state) LIMIT 1) WHERE label = ?";

@@ -15,6 +15,10 @@ use crate::words::Query;
 /// An emergency text may go to several people at once, and has been confirmed if any of them has it.
 const MOST_COPIES: i64 = 32;
 
+/// A gap that a group shares outlasts the clearing of its sender's own conversation, and is only hidden there.
+const IS_SHOWN: &str = "state != 'vacant' AND NOT (state IN ('missing', 'elsewhere', 'discarded', 'restored')
+    AND awaited_in IS NOT NULL AND EXISTS (SELECT 1 FROM contact WHERE key = message.contact AND cleared > revision))";
+
 /// How long ago the oldest was written that a node has and its recipient has not confirmed.
 #[derive(Clone, Copy, Default)]
 pub struct Waits {
@@ -30,8 +34,7 @@ impl Store {
         before: Option<i64>,
         count: usize,
     ) -> rusqlite::Result<Vec<Message>> {
-        let clause =
-            format!("{THREAD} = ? AND {PLACE} < ? AND state != 'vacant' ORDER BY {PLACE} DESC LIMIT ?");
+        let clause = format!("{THREAD} = ? AND {PLACE} < ? AND {IS_SHOWN} ORDER BY {PLACE} DESC LIMIT ?");
         let before = self.place_of(before.unwrap_or(i64::MAX))?;
         let mut messages = self.messages_where(&clause, (hex::encode(key.0), &before, count as i64))?;
         messages.reverse();
@@ -41,7 +44,7 @@ impl Store {
     }
 
     pub fn messages_from(&self, key: &ResidentKey, first: i64) -> rusqlite::Result<Vec<Message>> {
-        let clause = format!("{THREAD} = ? AND {PLACE} >= ? AND state != 'vacant' ORDER BY {PLACE} LIMIT ?");
+        let clause = format!("{THREAD} = ? AND {PLACE} >= ? AND {IS_SHOWN} ORDER BY {PLACE} LIMIT ?");
         let first = self.place_of(first)?;
         let mut messages = self.messages_where(&clause, (hex::encode(key.0), &first, PAGE_ROWS as i64))?;
         self.add_shared_gaps(key, &mut messages, |place| *place >= *first)?;
@@ -74,7 +77,7 @@ impl Store {
         let Some(id) = self.value("SELECT message FROM erased_label WHERE label = ?", [label.0])? else {
             return Ok(None);
         };
-        Ok(Some(self.message(id)?.unwrap_or_else(|| cleared(id))))
+        Ok(Some(self.message(id)?.filter(|it| it.state == State::Vacant).unwrap_or_else(|| cleared(id))))
     }
 
     pub fn has_emergency(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
@@ -121,7 +124,9 @@ impl Store {
             if message.is_emergency && message.state == State::Received && message.call.is_none() {
                 message.call = Some(self.plain_call(message.is_open, row.get(20)?));
             }
+            message.claimed_name = self.unless_a_desks(message.claimed_name);
             if crate::party::is_group(&message.contact) && message.state != State::Vacant {
+                message.name = self.unless_a_desks(Some(message.name)).unwrap_or_default();
                 message.group = Some(self.group_line(&message.contact, row.get("sender")?, message.id)?);
             }
             if let Some(call) = &mut message.call {

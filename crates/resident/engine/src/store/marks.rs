@@ -20,6 +20,7 @@ const IS_SETTLED: &str = "state NOT IN ('waiting', 'saved', 'pending') AND NOT i
     AND NOT (state = 'delivered' AND call IS NOT NULL AND call ->> 'stage' != 'closed' AND at_ms > ?4)
     AND NOT (?3 AND is_emergency AND state = 'received')";
 const IS_GAP: &str = "pos IS NOT NULL AND state IN ('missing', 'elsewhere')";
+const IS_SHARED: &str = "coalesce(awaited_in, '') != ''";
 
 impl Store {
     /// Lines above those in sight count as read too, unless they are emergencies.
@@ -106,12 +107,12 @@ impl Store {
             }
             let sql = format!(
                 "DELETE FROM message WHERE {THREAD} = ? AND revision <= ? AND {IS_SETTLED} AND husk IS NULL
-                    AND NOT ({IS_GAP}) AND NOT (state = 'vacant' AND at_ms = 0)"
+                    AND NOT ({IS_GAP}) AND NOT ({IS_MARKER} AND {IS_SHARED}) AND NOT (state = 'vacant' AND at_ms = 0)"
             );
             self.run(&sql, (&key, revision, keeps_log, self.open_since_ms()))?;
             let sql = format!(
                 "UPDATE message SET state = 'vacant', overdue = NULL, at_ms = 0, written_at_ms = 0
-                WHERE contact = ? AND revision <= ? AND {IS_GAP}"
+                WHERE contact = ? AND revision <= ? AND {IS_GAP} AND NOT {IS_SHARED}"
             );
             self.run(&sql, (&key, revision))?;
             let sql = format!(

@@ -1,12 +1,16 @@
 //! Reading a group: its members, who has each copy, and the gaps that it shares with their own conversations.
 
 use harbor_bundle::ResidentKey;
+use harbor_client::Card;
 use harbor_region::NodeId;
 
 use super::groups::{IS_MARKER, StoredChange};
 use super::{Spelt, Store};
 use crate::api::{Group, GroupLine, Label, ListChange, Member, MemberCopy, Message, Party, State};
 use crate::party;
+
+/// Of a contact whose name has gone to another key, and whom the resident has not accepted since.
+pub(super) const IS_REPLACED: &str = "former_name IS NOT NULL AND trust IN ('stranger', 'blocked')";
 
 /// One member's copy of a message of ours.
 pub struct SentCopy {
@@ -49,6 +53,11 @@ impl Store {
         Ok(self.value(sql, (hex::encode(group.0), &member.key))?.map(NodeId))
     }
 
+    pub fn card_in_any_group(&self, key: ResidentKey) -> rusqlite::Result<Option<Card>> {
+        let home = self.value("SELECT home FROM member WHERE key = ? AND NOT is_me", [hex::encode(key.0)])?;
+        Ok(home.map(|home| Card { key, home: NodeId(home) }))
+    }
+
     pub fn group_names(&self) -> rusqlite::Result<Vec<GroupNames>> {
         let sql = "SELECT contact.key, coalesce(given_name, ''), used_name, is_joined
             FROM member JOIN contact ON contact.key = group_key WHERE is_me AND coalesce(given_name, used_name) IS NOT NULL";
@@ -62,11 +71,11 @@ impl Store {
         })
     }
 
-    /// The resident knows the group by its present name, or else has left it.
+    /// The resident has accepted the group and knows it by its present name, or else has left it.
     pub fn note_used_name(&self, key: &ResidentKey, is_joined: bool) -> rusqlite::Result<()> {
-        let sql = "UPDATE contact SET used_name = iif(?2, given_name, NULL)
-            WHERE key = ?1 AND used_name IS NOT iif(?2, given_name, NULL)";
-        self.run(sql, (hex::encode(key.0), is_joined))
+        let sql = "UPDATE contact SET used_name = iif(?2, given_name, NULL), trust = iif(?2, 'accepted', 'stranger')
+            WHERE key = ?1 AND (used_name IS NOT iif(?2, given_name, NULL) OR (trust = 'accepted') != ?2)";
+        self.amend(sql, (&hex::encode(key.0), is_joined))
     }
 
     /// Those that list both the resident and this member.
@@ -74,14 +83,6 @@ impl Store {
         let sql = "SELECT unhex(group_key) FROM member JOIN contact ON contact.key = group_key
             WHERE member.key = ? AND standing != 'unlisted' AND is_joined";
         self.rows(sql, [hex::encode(member.0)], |row| row.get(0).map(ResidentKey))
-    }
-
-    /// Whether they share a group with the resident, and no private message is known to have passed between the two.
-    pub fn is_only_fellow_member(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
-        let sql = "SELECT 1 FROM contact WHERE key = ?1 AND cleared = 0
-            AND EXISTS (SELECT 1 FROM member WHERE key = ?1) AND NOT EXISTS (
-                SELECT 1 FROM message WHERE contact = ?1 AND group_key IS NULL AND state IN ('delivered', 'received'))";
-        Ok(self.value::<bool>(sql, [hex::encode(key.0)])?.is_some())
     }
 
     pub fn copies(&self, message: i64) -> rusqlite::Result<Vec<SentCopy>> {
@@ -93,28 +94,40 @@ impl Store {
         })
     }
 
+    /// This post is only for those whose copy of an earlier one failed.
+    pub fn mark_repeat(&self, label: Label) -> rusqlite::Result<()> {
+        self.run(
+            "UPDATE copy SET is_repeat = 1 WHERE message = (SELECT id FROM message WHERE label = ?)",
+            [label.0],
+        )
+    }
+
     pub fn mark_copy_resent(&self, label: Label) -> rusqlite::Result<()> {
         self.run("UPDATE copy SET is_resent = 1 WHERE label = ?", [label.0])
     }
 
     fn member(&self, group: &str, key: String) -> rusqlite::Result<Member> {
-        let sql = "SELECT coalesce(nullif(contact.name, ''), former_name, nullif(member.name, ''), claimed_name, ''),
+        let sql = format!("SELECT coalesce(nullif(contact.name, ''), former_name, nullif(member.name, ''), claimed_name, ''),
                 coalesce(contact.name != '', 0), is_me,
                 trust IS 'blocked', coalesce(contact.is_walk_up, member.is_walk_up), standing,
-                former_name IS NOT NULL AND trust IN ('stranger', 'blocked')
-            FROM member LEFT JOIN contact USING (key) WHERE group_key = ? AND key = ?";
-        let found = self.rows(sql, (group, &key), |row| row.try_into())?.pop();
+                {IS_REPLACED}
+            FROM member LEFT JOIN contact USING (key) WHERE group_key = ? AND key = ?");
+        let found = self.rows(&sql, (group, &key), |row| row.try_into())?.pop();
         Ok(match found {
             Some((name, is_contact, is_me, is_blocked, is_walk_up, Spelt(standing), is_replaced)) => Member {
+                name: if is_contact || is_me || party::key(&key).is_some_and(|key| self.is_desk(&key)) {
+                    name
+                } else {
+                    self.unless_a_desks(Some(name)).unwrap_or_default()
+                },
                 key,
-                name,
                 is_contact,
                 is_me,
                 is_blocked,
                 is_walk_up,
                 is_replaced,
                 standing,
-                card: None,
+                ..Member::default()
             },
             None => Member { key, ..Member::default() },
         })
@@ -132,10 +145,20 @@ impl Store {
         if let Some(Spelt(StoredChange { by, name, added, removed })) = stored {
             let members =
                 |keys: Vec<_>| keys.into_iter().map(|key| self.member(group, key)).collect::<Result<_, _>>();
-            (from, change) =
-                (by, Some(ListChange { name, added: members(added)?, removed: members(removed)? }));
+            (from, change) = (
+                by,
+                Some(ListChange {
+                    name: self.unless_a_desks(name),
+                    added: members(added)?,
+                    removed: members(removed)?,
+                }),
+            );
         }
-        Ok(GroupLine { from: from.map(|key| self.member(group, key)).transpose()?, copies, change })
+        let sql = "SELECT count(*) FROM member WHERE group_key = ?1 AND standing != 'unlisted' AND NOT is_me
+            AND key NOT IN (SELECT member FROM copy WHERE message = ?2)
+            AND NOT EXISTS (SELECT 1 FROM copy WHERE message = ?2 AND is_repeat) AND added_by_us_at < ?2";
+        let left_out = if copies.is_empty() { 0 } else { self.value(sql, (group, id))?.unwrap_or(0) };
+        Ok(GroupLine { left_out, from: from.map(|key| self.member(group, key)).transpose()?, copies, change })
     }
 
     /// Adds to a group's own lines the gaps that it shares, if `is_wanted` takes their place, and puts all in order.

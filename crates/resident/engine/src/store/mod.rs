@@ -12,6 +12,7 @@ mod history;
 mod marks;
 mod members;
 mod memos;
+mod names;
 mod order;
 mod overdue;
 mod profile;
@@ -53,6 +54,13 @@ const MIGRATIONS: [&str; 8] = [
     include_str!("migrations/7.sql"),
     include_str!("migrations/8.sql"),
 ];
+/// These two of version 7 have a row for every message, and so may need more room than a full device has. They only
+/// make reading faster, so they are left out of a migration, and built at the first start that has the room.
+const LARGE_INDEXES: [&str; 2] = [
+    "CREATE INDEX message_in_order ON message (contact, coalesce(place, printf('%012x', id)));",
+    "CREATE INDEX message_in_thread ON message (coalesce(group_key, contact), coalesce(place, printf('%012x', id)));",
+];
+const OLD_INDEX: &str = "DROP INDEX message_in_order;";
 /// A node drops its copy on our word, so every commit is synced. Old keys and erased messages are
 /// overwritten, and the journal that held them is emptied at once, which a write-ahead log would not be.
 const SETTINGS: &str = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;
@@ -68,6 +76,7 @@ pub struct Store {
     now_ms: Rc<Cell<i64>>,
     /// Names are stored as the plan had them then, as the log outlasts a dispatcher's place in it.
     plan: Rc<RefCell<Option<Arc<Plan>>>>,
+    foreign_desks: Rc<RefCell<Vec<String>>>,
     /// Positions are measured from here. Until the app has attached, it is the resident's home.
     last_gateway: Rc<Cell<Option<NodeId>>>,
     space: Rc<Space>,
@@ -88,6 +97,7 @@ impl Store {
             db: Rc::new(db),
             now_ms: Rc::default(),
             plan: Rc::default(),
+            foreign_desks: Rc::default(),
             last_gateway: Rc::default(),
             space,
         };
@@ -117,8 +127,14 @@ impl Store {
         };
         if !steps.is_empty() {
             let steps = format!("{} PRAGMA user_version = {latest}", steps.concat());
+            let steps =
+                LARGE_INDEXES.iter().chain([&OLD_INDEX]).fold(steps, |steps, it| steps.replace(it, ""));
             // Without this, the app couldn't call for help either.
             self.transact(Need::OurEmergency, &mut || self.db.execute_batch(&steps))?;
+        }
+        if self.value::<bool>("SELECT 1 FROM sqlite_schema WHERE name = 'message_in_thread'", [])?.is_none() {
+            let steps = [OLD_INDEX, &LARGE_INDEXES.concat()].concat();
+            let _ = self.transact(Need::File, &mut || self.db.execute_batch(&steps));
         }
         Ok(())
     }
@@ -205,6 +221,7 @@ impl Storage for Store {
                 }
             }
             events.iter().try_for_each(|event| self.record(event, revisions))?;
+            events.iter().try_for_each(|event| self.follow_own_name(event))?;
             events.iter().try_for_each(|event| self.share_gaps(event, revisions))
         })?)
     }

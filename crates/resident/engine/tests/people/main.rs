@@ -7,4 +7,5 @@ mod cards;
 mod county;
 mod family;
 mod groups;
+mod marks;
 mod street;

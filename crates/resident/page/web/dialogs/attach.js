@@ -85,7 +85,7 @@ export async function showAttach(to, files) {
   const submit = async () => {
     const large = items.map((item) => version(item)).find(({ blob }) => blob.size > LARGEST_FILE_BYTES);
     if (large)
-      throw new Error(`${large.name}: ${t("A file may have up to {size}.", { size: size(LARGEST_FILE_BYTES) })}`);
+      throw new Error(`${large.name}: ${t("A file must be smaller than {size}.", { size: size(LARGEST_FILE_BYTES) })}`);
     const revealing = !allowsLocation.checked && items.find(mayHoldLocation);
     if (revealing)
       throw new Error(`${revealing.file.name}: ${t("It may hold its location. Allow that, or leave it out.")}`);

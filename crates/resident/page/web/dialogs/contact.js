@@ -77,7 +77,11 @@ export function showAddContact(from = "") {
     navigator.mediaDevices && source("camera", t("Scan a QR code"), () => showScanner(take)),
     source("photo", t("Read a photo of a QR code"), fromPhoto),
   );
-  const naming = field(t("Name"), name, t("Only you see it."));
+  const naming = field(
+    t("Name"),
+    name,
+    t("Others see it only if you add this contact to a group, or pass on their card."),
+  );
   const fields = isKnown ? [naming] : [sources, field(t("Their card"), card, found), naming];
   const dialog = showDialog(isKnown ? t("Accept as a contact") : t("Add a contact"), form(fields, t("Add"), submit));
   if (from && !isKnown) take(from);

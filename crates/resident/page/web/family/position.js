@@ -1,10 +1,10 @@
 // Sending a position, and finding one that has come.
 
 import { ask, newLabel, status } from "../backend.js";
-import { PositionChoice, locate } from "../calls/position.js";
+import { Locator, PositionChoice, locate } from "../calls/position.js";
 import { distance, wind } from "../calls/words.js";
 import { choice, field, form, showDialog } from "../dialogs/dialog.js";
-import { button, el } from "../dom.js";
+import { button, el, setText } from "../dom.js";
 import { t } from "../language.js";
 import { nameOf } from "../words.js";
 
@@ -12,8 +12,6 @@ import { nameOf } from "../words.js";
 
 /** Nearer than this, a direction means nothing. */
 const SAME_PLACE_KM = 0.01;
-/** A latitude and a longitude as map programs copy them, bare or in a link. */
-const TYPED = /^(?:geo:|\()?(-?\d+(?:\.\d+)?)°?\s*([NS])?\s*[,; ]\s*(-?\d+\.\d+)°?\s*([EW])?(?:\)|[?;].*)?$/i;
 
 /** @param {Conversation} to */
 export function showSendPosition(to) {
@@ -21,8 +19,10 @@ export function showSendPosition(to) {
   const [byDevice, byGateway, byHand] = [0, 1, 2].map(() => el("input", { type: "radio", name: "source" }));
   (PositionChoice.isPossible() ? byDevice : gateway_position ? byGateway : byHand).checked = true;
   const note = el("span", { role: "status" }, t("Looking…"));
-  const found = PositionChoice.isPossible() ? locate() : undefined;
-  found?.then((at) => (note.textContent = at ? t("Found") : t("Not found")));
+  /** @type {Locator | undefined} */
+  const device = PositionChoice.isPossible()
+    ? new Locator(() => setText(note, device?.position ? t("Found") : t("Not found")))
+    : undefined;
   const typed = el("input", { dir: "ltr", autocomplete: "off", placeholder: "41.49, -71.31" });
   const [typing, words] = [
     field(t("Latitude and longitude"), typed),
@@ -34,7 +34,11 @@ export function showSendPosition(to) {
   const submit = async () => {
     // A gateway's own position would otherwise pass for an exact one.
     const text = [byGateway.checked && near, words.value.trim()].filter(Boolean).join(" · ");
-    const at = byDevice.checked ? await found : byGateway.checked ? gateway_position : parse(typed.value);
+    const at = byDevice.checked
+      ? (device?.position ?? (await locate()))
+      : byGateway.checked
+        ? gateway_position
+        : await ask("read_position", { text: typed.value.replaceAll(/[º˚]/g, "°").normalize("NFKC") });
     if (!at) throw new Error(t("This device could not find where it is."));
     if (!dialog.open) return;
     await ask("send", { contact: to.key, label, content: { item: { item: { kind: "position", at }, words: text } } });
@@ -44,7 +48,7 @@ export function showSendPosition(to) {
     "fieldset",
     {},
     el("legend", {}, `${t("Send to")} `, el("bdi", {}, nameOf(to))),
-    found && choice(byDevice, t("Where this device is"), note),
+    device && choice(byDevice, t("Where this device is"), note),
     gateway_position && choice(byGateway, near, t("Not exact")),
     choice(byHand, t("Type a position")),
   );
@@ -52,14 +56,7 @@ export function showSendPosition(to) {
   body.onchange = () => void (typing.hidden = !byHand.checked);
   typing.hidden = !byHand.checked;
   const dialog = showDialog(t("Send a position"), body);
-}
-
-/** @param {string} text */
-function parse(text) {
-  const match = TYPED.exec(text.normalize("NFKC").replaceAll("−", "-").trim());
-  if (!match) throw new Error(t("Type two numbers, such as 41.49, -71.31."));
-  const signed = (/** @type {string} */ number, side = "") => (/[SW]/i.test(side) ? -Math.abs(+number) : +number);
-  return { latitude: signed(match[1], match[2]), longitude: signed(match[3], match[4]) };
+  dialog.addEventListener("close", () => device?.stop());
 }
 
 /**

@@ -111,6 +111,12 @@ function showMember(group, member, mayRemove) {
   );
 }
 
+/** @type {(conversation: Conversation) => void} */
+let draw = () => {};
+
+/** Brings the details up to date, if they are open. */
+export const refreshGroup = (/** @type {Conversation} */ conversation) => draw(conversation);
+
 /**
  * @param {Conversation} conversation
  * @param {Group} group
@@ -129,10 +135,23 @@ export function showGroup(conversation, group, revision) {
     const warning = t("Its messages stay on this device. Only a member can add you again.");
     showConfirm(t("Leave this group?"), warning, t("Leave the group"), () => ask("leave_group", { group: key }));
   };
+  const [heading, list] = [el("h3", {}, headcount(group)), el("ul", { className: "members" }, ...members.map(row))];
+  let shown = JSON.stringify(members);
+  draw = (now) => {
+    if (!dialog.open || now.key !== key || !now.group) return;
+    if (now.group.is_joined !== is_joined || (now.name !== name && newName.value === name)) {
+      dialog.close();
+      showGroup(now, now.group, revision);
+    } else if (JSON.stringify(now.group.members) !== shown) {
+      shown = JSON.stringify(now.group.members);
+      heading.textContent = headcount(now.group);
+      list.replaceChildren(...now.group.members.map(row));
+    }
+  };
   const dialog = showDialog(
     nameOf(conversation),
-    el("h3", {}, headcount(group)),
-    el("ul", { className: "members" }, ...members.map(row)),
+    heading,
+    list,
     is_joined && leading(t("Add members"), () => showAddMembers(key, members), "primary"),
     el("hr"),
     is_joined && form([field(t("Group’s name"), newName)], t("Rename"), rename, ""),

@@ -40,7 +40,9 @@ export function changeNotice({ from, change }) {
     !from?.is_me && change.added.some((it) => it.is_me) && t("You were added"),
     !from?.is_me && change.removed.some((it) => it.is_me) && t("You were removed"),
     added.length > 0 && t("Added: {names}", { names: list(added) }),
-    removed.length > 0 && t("Removed: {names}", { names: list(removed) }),
+    // At second hand, nothing tells leaving from being removed.
+    removed.length > 0 &&
+      (from ? t("Removed: {names}", { names: list(removed) }) : `${t("Not in the group")}: ${list(removed)}`),
   ].filter(Boolean);
   if (!from) return facts.join(" · ");
   const name = memberName(from);
@@ -62,13 +64,15 @@ export function whoseGap(member) {
  * @param {GroupLine | null} line
  */
 export function partlyDelivered(line) {
-  const [count, all] = [line?.copies.filter(({ state }) => state === "delivered").length, line?.copies.length];
+  const count = line?.copies.filter(({ state }) => state === "delivered").length;
+  const all = line && line.copies.length + line.left_out;
   return count && all && count < all ? t("Delivered to {count} of {all}", { count, all }) : undefined;
 }
 
 /** @param {Group} group */
 export function groupWarning({ is_joined, is_from_backup, members }) {
   if (!is_joined) return t("You are not in this group, so you can’t write to it. Any member can add you.");
+  const beyond = members.filter((it) => it.lacks_treaty).map((it) => isolated(memberName(it)));
   const replaced = members.find((it) => it.is_replaced);
   if (replaced && !is_from_backup) {
     return t(
@@ -80,5 +84,7 @@ export function groupWarning({ is_joined, is_from_backup, members }) {
     ? t(
         "This list of members is from your backup. Until a member confirms it, someone who was removed may get what you write.",
       )
-    : undefined;
+    : beyond.length > 0
+      ? t("No treaty reaches the county of {names}, so what you write waits for them.", { names: beyond.join(", ") })
+      : undefined;
 }

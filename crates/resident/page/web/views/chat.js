@@ -4,7 +4,7 @@ import { ask, hasStarted, status } from "../backend.js";
 import { showDetails } from "../dialogs/details.js";
 import { showEmergency } from "../dialogs/emergency.js";
 import { byId, coalesced, fill, setText } from "../dom.js";
-import { showGroup } from "../groups/dialogs.js";
+import { refreshGroup, showGroup } from "../groups/dialogs.js";
 import { headcount } from "../groups/words.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -42,6 +42,7 @@ export const refreshChat = coalesced(async () => {
   if (!thread || isNew || thread.cleared !== conversation.cleared) thread = new Thread(conversation);
   showHeader(conversation, thread);
   showPrompt(conversation, isNew);
+  refreshGroup(conversation);
   composeTo(conversation, isNew);
   await thread.update(conversation, target);
 });
@@ -80,7 +81,12 @@ function showHeader(conversation, shown) {
       : party === "caller"
         ? t("at {gateway}", { gateway: home })
         : t("Home: {home}", { home });
-  const facts = [is_desk && t("Dispatch desk"), standing, is_walk_up && t("Walk-up"), group ? headcount(group) : place];
+  const facts = [
+    is_desk && t("Dispatch desk"),
+    !group && standing,
+    is_walk_up && t("Walk-up"),
+    group ? headcount(group) : place,
+  ];
   byId("chat").hidden = false;
   byId("app").classList.add("chatting");
   fill(byId("chat-avatar"), avatar(conversation));

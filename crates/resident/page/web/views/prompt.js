@@ -64,7 +64,13 @@ export function showPrompt(conversation, isNew) {
   } else if (trust === "blocked") {
     const warning = t("You blocked them. What they send is thrown away, even an emergency.");
     parts = [el("p", {}, warning), answer(t("Unblock"), () => ask("unblock", { contact }))];
-  } else if (caution) {
+  } else if (trust === "stranger" && conversation.group?.is_joined) {
+    parts = [
+      el("p", {}, `${t("Whoever added you to this group may be anyone who has your card.")} ${caution ?? ""}`),
+      answer(t("Leave"), () => ask("leave_group", { group: contact })),
+      answer(t("Accept"), () => ask("set_trust", { contact, trust: "accepted" }), "primary"),
+    ];
+  } else if (caution && (consent !== "awaits_us" || !conversation.group?.is_joined)) {
     parts = [el("p", {}, caution)];
   } else if (consent === "forbidden") {
     parts = [el("p", {}, t("This network allows only emergency texts to and from a gateway’s own page."))];

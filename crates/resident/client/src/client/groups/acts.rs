@@ -1,9 +1,11 @@
 //! Making a group, changing its list, and writing to it.
 
+use std::collections::BTreeSet;
+
 use harbor_bundle::{Class, Instant, ResidentKey};
 
 use super::MOST_GROUPS;
-use super::list::{Author, Entry, List, MOST_ENTRIES, Piece, Summary, Title, start_of};
+use super::list::{Author, ENTRIES_A_PIECE, Entry, List, MOST_ENTRIES, Piece, Summary, Title, start_of};
 use super::word::{Said, Word};
 use crate::client::Client;
 use crate::seal::{Secret, is_usable};
@@ -82,23 +84,70 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    /// Cancels the unconfirmed copies for this key: of every post, or else of those to one group that no node has saved.
+    /// Cancels the copies of posts for this key that `which` picks, by their group and whether a node has saved them.
     pub fn stop_posts_to(
         &mut self,
         now: Instant,
         key: &ResidentKey,
-        unsaved_in: Option<GroupId>,
+        which: impl Fn(GroupId, bool) -> bool,
     ) -> Result<(), Error> {
         let Some(handle) = self.book.handle_of(key) else { return Ok(()) };
-        for (serial, message) in self.outbox.unexpired(now) {
-            if message.handle == handle
-                && (unsaved_in.is_none() || !message.is_accepted)
-                && let Some(InGroup::Post(group)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
-                && unsaved_in.is_none_or(|it| it == group)
-            {
+        for (serial, message) in self.outbox.unexpired(now).into_iter().filter(|(_, it)| it.handle == handle)
+        {
+            if self.posted_to(serial)?.is_some_and(|group| which(group, message.is_accepted)) {
                 self.cancel(now, message.id)?;
             }
         }
+        Ok(())
+    }
+
+    /// Whether a copy of a post has yet to be sealed: any, or else this draft or one that must go before it.
+    pub fn has_unsealed_post(&self, up_to: Option<u64>) -> Result<bool, Error> {
+        let serials = match up_to.map(|serial| (serial, self.outbox.get(serial))) {
+            Some((serial, Some(draft))) if draft.class != Class::Emergency => {
+                Vec::from_iter(self.outbox.drafts_for(draft.handle).filter(|&it| it <= serial))
+            }
+            Some(_) => Vec::new(),
+            None => self.outbox.drafts().collect(),
+        };
+        serials.into_iter().try_fold(false, |has, serial| Ok(has || self.posted_to(serial)?.is_some()))
+    }
+
+    fn posted_to(&self, serial: u64) -> Result<Option<GroupId>, Error> {
+        if self.outbox.get(serial).is_some_and(|it| it.id >= MessageId::FIRST_OF_GROUPS)
+            && let Some(InGroup::Post(group)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
+        {
+            return Ok(Some(group));
+        }
+        Ok(None)
+    }
+
+    /// No word of hers counts once she has left, and the word that she has may overtake the others. So it repeats them.
+    fn add_unconfirmed_changes(
+        &self,
+        (id, list): (GroupId, &List),
+        to: &ResidentKey,
+        piece: &mut Piece,
+    ) -> Result<(), Error> {
+        let Some(handle) = self.book.handle_of(to) else { return Ok(()) };
+        let mut keys = BTreeSet::new();
+        for serial in
+            self.outbox.all_of(handle).map(|(serial, ..)| serial).chain(self.outbox.drafts_for(handle))
+        {
+            if self.outbox.get(serial).is_some_and(|it| it.class == Class::Normal && !it.is_expired)
+                && let Some(Said { group, word: Word::Change(earlier), .. }) =
+                    Said::of(&self.records.get(Table::Body, serial)?)
+                && group == id
+            {
+                keys.extend(earlier.entries.iter().map(Entry::key));
+                piece.title = earlier.title.map(|_| list.title.clone()).or(piece.title.take());
+            }
+        }
+        keys.retain(|&key| piece.entries.iter().all(|it| it.key() != key));
+        let room = ENTRIES_A_PIECE.saturating_sub(piece.entries.len());
+        piece
+            .entries
+            .extend(keys.iter().flat_map(|key| list.turning(key, list.turn_of(key)).entries).take(room));
         Ok(())
     }
 
@@ -138,7 +187,14 @@ impl<S: Storage> Client<S> {
             for to in before.members().filter(|key| *key != me) {
                 // Whoever is removed learns nothing else.
                 let own = || replica.list.turning(&to, replica.list.turn_of(&to));
-                let piece = if replica.list.has(&to) { piece.clone() } else { own() };
+                let mut piece = if replica.list.has(&to) { piece.clone() } else { own() };
+                // It may overtake the word that she was added again.
+                if before.turn_of(&me) > 1 && replica.list.has(&me) {
+                    piece.entries.extend(before.turning(&me, before.turn_of(&me)).entries);
+                }
+                if !replica.list.has(&me) && replica.list.has(&to) {
+                    client.add_unconfirmed_changes((id, &replica.list), &to, &mut piece)?;
+                }
                 client.say(now, (id, replica), to, Word::Change(piece))?;
             }
             for to in newcomers {

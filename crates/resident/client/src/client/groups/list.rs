@@ -12,7 +12,7 @@ use crate::{GroupChange, LONGEST_NAME_BYTES, Member, wire};
 /// Members and former ones. Their summary always fits a text.
 pub const MOST_ENTRIES: usize = 384;
 /// So many entries fit a text, with names of this length.
-const ENTRIES_A_PIECE: usize = 64;
+pub const ENTRIES_A_PIECE: usize = 64;
 const LONGEST_MEMBER_NAME_BYTES: usize = 64;
 /// These keep a dishonest member from using up a counter, which would fix a name or a member for good.
 const HIGHEST_FIRST_TURN: u64 = 1 << 62;

@@ -26,7 +26,6 @@ use replica::Replica;
 use word::{Said, Word};
 
 use super::Client;
-use crate::seal::pair_secret;
 use crate::state::{Records, Table};
 use crate::{
     Body, Card, Draft, Error, Event, Group, GroupChange, GroupEvent, GroupId, MessageId, RecordKey, Storage,
@@ -159,6 +158,15 @@ impl<S: Storage> Client<S> {
                 self.events.staged.extend(events);
             }
         }
+        for index in 0..self.events.staged.len() {
+            if let Event::Group(GroupEvent::Changed { group, .. }) = &self.events.staged[index] {
+                let id = group.id;
+                let gone = group.former.iter().map(|it| it.card.key);
+                for key in Vec::from_iter(gone) {
+                    self.stop_posts_to(now, &key, |group, is_saved| group == id && !is_saved)?;
+                }
+            }
+        }
         let is_due = |replica: &Replica| replica.deadline().is_some_and(|at| at <= now) && self.may_keep_up();
         for id in self.groups.those(is_due) {
             self.with_group(id, |client, replica| {
@@ -225,12 +233,17 @@ impl<S: Storage> Client<S> {
             replica.early.keep_if_early(&replica.list, &me, &arrival);
             let (shown, mut said) = (arrival.shown.filter(|_| trust != Trust::Blocked), arrival.said);
             let before = replica.view(id, &me);
-            let (title, hides_title) =
-                (replica.list.title.clone(), client.hide_blocked_names(&replica.list, from, &mut said)?);
+            let blocked = client.blocked_authors(&replica.list, from, &mut said)?;
+            let (title, hides_title) = (replica.list.title.clone(), hide_names(&blocked, from, &mut said));
+            let was_in = replica.list.has(&me);
             let mut heard = match shown {
                 Some(shown) => replica.hear(now, [me, from], shown, said),
                 None => replica.overhear([me, from], &said.word),
             };
+            if !was_in && replica.list.has(&me) && blocked.contains(&replica.list.entries[&me].by) {
+                replica.decline(now, me);
+                heard.changes.clear();
+            }
             if replica.list.title != title && !hides_title {
                 replica.name.clone_from(&replica.list.title.text);
             }
@@ -247,17 +260,19 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    /// Clears each member's name that someone blocked has written or sent. True if the group's name is such a one,
-    /// which the list must keep for its digest.
-    fn hide_blocked_names(&self, list: &List, from: ResidentKey, said: &mut Said) -> Result<bool, Error> {
-        let Some(piece) = said.piece_mut() else { return Ok(false) };
+    /// Those who are blocked, of all who may have written something in this word.
+    fn blocked_authors(
+        &self,
+        list: &List,
+        from: ResidentKey,
+        said: &mut Said,
+    ) -> Result<BTreeSet<Author>, Error> {
         let mut blocked = BTreeSet::new();
+        let Some(piece) = said.piece_mut() else { return Ok(blocked) };
         for key in list.entries.keys().copied().chain(piece.entries.iter().map(Entry::key)).chain([from]) {
             blocked.extend((self.trust_of(&key)? == Trust::Blocked).then(|| start_of(&key)));
         }
-        let is_hidden = |by: Author| blocked.contains(&by) || blocked.contains(&start_of(&from));
-        piece.entries.iter_mut().filter(|it| is_hidden(it.by)).for_each(|it| it.member.name.clear());
-        Ok(piece.title.as_ref().is_some_and(|it| is_hidden(it.by)))
+        Ok(blocked)
     }
 
     /// Whether there are fewer groups than this, if need be without one that the resident is not in.
@@ -314,12 +329,13 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         if let Some(member) = replica.list.entries.get(&key).map(|entry| &entry.member)
             && let card = (Card { key, home: self.local_name(member.card.home) })
-            && self.recognize(card)?.is_none()
+            && let Some(handle) = self.meet_stranger(card)?
         {
-            let pair = pair_secret(&self.identity, &key).ok_or(Error::UnusableKey)?;
-            let conversation = self.meet(card, Trust::Stranger, pair)?;
-            self.events.push(Event::Contact(conversation.contact.clone()));
-            self.book.add(conversation);
+            // They may have written to the device that the backup is from.
+            self.with(handle, |_, conversation| {
+                conversation.inbox.is_of_this_life = !replica.is_doubtful;
+                Ok(())
+            })?;
             self.hear_of_walk_up(&key, member.is_walk_up)?;
         }
         // Their card was only in a list that an invitation has replaced, and we never wrote to them.
@@ -327,4 +343,13 @@ impl<S: Storage> Client<S> {
         let to = self.book.read(&self.records, handle, |known| known.contact.card)?;
         self.send(now, Draft { id, to, body, lifetime })
     }
+}
+
+/// Clears each member's name that someone blocked has written or sent. True if the group's name is such a one,
+/// which the list must keep for its digest.
+fn hide_names(blocked: &BTreeSet<Author>, from: ResidentKey, said: &mut Said) -> bool {
+    let Some(piece) = said.piece_mut() else { return false };
+    let is_hidden = |by: Author| blocked.contains(&by) || blocked.contains(&start_of(&from));
+    piece.entries.iter_mut().filter(|it| is_hidden(it.by)).for_each(|it| it.member.name.clear());
+    piece.title.as_ref().is_some_and(|it| is_hidden(it.by))
 }

@@ -44,7 +44,7 @@ pub struct Replica {
     /// The latest restore of this app that it has made up for.
     pub restore: u64,
     /// No member has borne the list out since that.
-    is_doubtful: bool,
+    pub is_doubtful: bool,
     /// Who added us, unless they made the group with us. If they go, the others may never have taken their word.
     sponsor: Option<ResidentKey>,
 }
@@ -252,6 +252,9 @@ impl Replica {
         };
         // Or a member could outbid a removal that has yet to reach us.
         piece.entries.retain(|entry| entry.key() != from || !is_in(entry.turn));
+        if matches!(word, Word::Change(_)) {
+            piece.entries.iter_mut().for_each(|entry| entry.by = start_of(&from));
+        }
         self.list.join(piece)
     }
 
@@ -271,6 +274,13 @@ impl Replica {
             peer.owed.news |= self.list.has(key);
         }
         vec![GroupChange::Added(me)]
+    }
+
+    /// Leaves at once, as the one who added us is blocked.
+    pub fn decline(&mut self, now: Instant, me: ResidentKey) {
+        self.list.join(self.list.turning(&me, self.list.turn_of(&me) + 1));
+        self.owe_news(Vec::from_iter(self.list.members()));
+        self.wake_by(now);
     }
 
     /// Whoever added them still listed us, and won't put that right if she has blocked us. The list keeps their cards.

@@ -1,0 +1,168 @@
+//! What a conversation's gaps, dividers, names and labels say stays true through erasures and restores.
+
+use std::time::Duration;
+
+use harbor_engine::api::{Command, Content, Label, Message, State, Trust};
+
+use crate::county::County;
+use crate::street::{ANA, BEN, CAI, EVE, NEED, NO_NEED, street};
+
+fn states(street: &mut County, who: usize, contact: &str) -> Vec<State> {
+    street.lines_with(who, contact).iter().map(|it| it.state).filter(|&it| it != State::ListChanged).collect()
+}
+
+fn come_back(street: &mut County, who: usize, backup: harbor_engine::api::Base64) {
+    street.restore(who, backup);
+    street.start(who);
+    street.run_s(30);
+}
+
+/// Ana and Cai share a gateway and a group.
+fn neighbours() -> (County, String) {
+    let mut street = street();
+    street.know(ANA, &[CAI]);
+    street.know(CAI, &[ANA]);
+    let group = street.make_group(ANA, "family", &["Cai"]);
+    (street, group)
+}
+
+#[test]
+fn clearing_a_private_conversation_leaves_a_groups_gap() {
+    let (mut street, group) = neighbours();
+    street.stop(CAI);
+    let lost = street.say(ANA, &group, "First").id;
+    street.stop_sending(ANA, lost);
+    street.say(ANA, &group, "Second");
+    street.start(CAI);
+    street.run_s(5);
+    street.order(CAI, Command::Clear { contact: "Ana".into(), revision: None });
+    assert_eq!(states(&mut street, CAI, &group), [State::Missing, State::Received]);
+    assert_eq!(states(&mut street, CAI, "Ana"), []);
+}
+
+#[test]
+fn a_group_has_the_divider_between_two_lives_of_a_member() {
+    let (mut street, group) = neighbours();
+    street.say(ANA, &group, "Hello");
+    let backup = street.back_up(ANA);
+    street.stop(ANA);
+    street.apps[ANA].wall_ahead = Duration::from_secs(300);
+    street.start(ANA);
+    street.run_s(10);
+    street.apps[CAI].misses_next = true;
+    street.say(ANA, &group, "We stay at home");
+    street.apps[ANA].wall_ahead = Duration::ZERO;
+    come_back(&mut street, ANA, backup);
+    street.say(ANA, &group, "We have left");
+    street.stop(ANA);
+    street.start(CAI);
+    street.run_s(5);
+    assert_eq!(street.has_read(CAI).len(), 3);
+    assert!(street.lines_with(CAI, &group).iter().any(|it| it.is_divider));
+}
+
+#[test]
+fn no_replaced_check_in_leaves_a_gap_however_many_there_are() {
+    let (mut street, _) = neighbours();
+    street.stop(CAI);
+    for _ in 0..7 {
+        street.send_item(ANA, "Cai", NEED, "");
+        street.say(ANA, "Cai", "Still no water");
+    }
+    street.send_item(ANA, "Cai", NO_NEED, "");
+    street.start(CAI);
+    street.run_s(5);
+    assert_eq!(states(&mut street, CAI, "Ana"), [State::Received; 8]);
+}
+
+#[test]
+fn a_reader_who_lacks_her_name_gets_it_with_her_next_message() {
+    for way in 0..3 {
+        let mut street = street();
+        street.know(ANA, &[BEN]);
+        let (key, backups) = (street.key_of(ANA), [ANA, BEN].map(|who| street.back_up(who)));
+        street.order(ANA, Command::GiveName { is_given: way != 2 });
+        (way > 0).then(|| street.say(ANA, "Ben", "Hello"));
+        street.order(ANA, Command::GiveName { is_given: true });
+        backups
+            .into_iter()
+            .enumerate()
+            .filter(|it| it.0 == way)
+            .for_each(|(who, it)| come_back(&mut street, who, it));
+        street.say(ANA, "Ben", "We are at the school");
+        street.run_s(30);
+        street.say(ANA, "Ben", "Come");
+        assert_eq!(street.look_at(BEN, &key).claimed_name.as_deref(), Some("Ana"), "way {way}");
+        street.say(BEN, &key, "Who is this?");
+        assert_eq!(street.look_at(ANA, "Ben").claimed_name, None, "an answer to a stranger has no name");
+    }
+}
+
+#[test]
+fn an_erased_label_is_a_vacant_line_after_a_restore_too() {
+    let mut street = street();
+    street.know(ANA, &[BEN]);
+    let send =
+        || Command::Send { contact: "Ben".into(), label: Label(7), content: Content::Text("One".into()) };
+    street.ask::<Message>(ANA, send()).unwrap();
+    street.run_s(5);
+    street.order(ANA, Command::Clear { contact: "Ben".into(), revision: None });
+    let backup = street.back_up(ANA);
+    come_back(&mut street, ANA, backup);
+    street.say(ANA, "Ben", "Two");
+    let again: Message = street.ask(ANA, send()).unwrap();
+    assert!(again.state == State::Vacant && street.lines_with(ANA, "Ben").iter().all(|it| it.id != again.id));
+}
+
+#[test]
+fn a_revision_of_a_lost_device_misses_nothing_between_two_take_overs() {
+    let (mut street, _) = neighbours();
+    let backup = street.back_up(CAI);
+    (0..20).for_each(|_| _ = street.say(ANA, "Cai", "To the first device"));
+    let mut seen = vec![street.engine(CAI).status().revision];
+    come_back(&mut street, CAI, backup.clone());
+    seen.extend([street.engine(CAI).status().revision, 1 << 50]);
+    come_back(&mut street, CAI, backup);
+    street.say(ANA, "Cai", "The road is open");
+    let backup = street.back_up(CAI);
+    come_back(&mut street, CAI, backup);
+    for after in seen {
+        let lines: Vec<Message> = street.ask(CAI, Command::Changes { contact: None, after }).unwrap();
+        assert!(lines.iter().any(|it| it.text.as_deref() == Some("The road is open")));
+    }
+}
+
+#[test]
+fn a_stranger_who_was_blocked_after_the_backup_stays_blocked_unless_she_lifted_that() {
+    for is_lifted in [false, true] {
+        let mut street = street();
+        street.know(EVE, &[ANA]);
+        let (backup, contact) = (street.back_up(ANA), street.key_of(EVE));
+        street.say(EVE, "Ana", "Hello");
+        street.order(ANA, Command::SetTrust { contact: contact.clone(), trust: Trust::Blocked });
+        is_lifted.then(|| street.order(ANA, Command::Unblock { contact }));
+        street.run_s(5);
+        come_back(&mut street, ANA, backup);
+        street.say(EVE, "Ana", "Again");
+        street.run_s(300);
+        assert_eq!(street.has_read(ANA).len(), usize::from(is_lifted));
+    }
+}
+
+#[test]
+fn what_her_lost_device_confirmed_after_a_block_is_not_awaited() {
+    let mut street = street();
+    street.know(ANA, &[CAI]);
+    street.know(CAI, &[ANA]);
+    street.say(CAI, "Ana", "Hello");
+    street.order(ANA, Command::SetTrust { contact: "Cai".into(), trust: Trust::Blocked });
+    street.say(CAI, "Ana", "In the block");
+    street.order(ANA, Command::Unblock { contact: "Cai".into() });
+    street.run_s(20);
+    street.say(CAI, "Ana", "Friends again");
+    let backup = street.back_up(ANA);
+    (0..5).for_each(|_| _ = street.say(CAI, "Ana", "To the lost device"));
+    come_back(&mut street, ANA, backup);
+    street.say(CAI, "Ana", "Are you back?");
+    assert!(!states(&mut street, ANA, "Cai").contains(&State::Pending));
+}
