@@ -6,6 +6,7 @@
 //!
 //! There is no I/O here, and no clock. The table stays with its owner, who decides what a row, or its absence, means.
 
+mod changed;
 mod compare;
 mod message;
 mod peer;
@@ -14,10 +15,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use changed::Turn;
 pub use message::Message;
 pub use peer::{Heard, Peer};
 
-/// The rows that a replica shares with one peer. Of those that wait to be sent, the least name goes first.
+/// The rows that a replica shares with one peer. Of those that wait in one [`Turn`], the least name goes first.
 pub trait Table<Name> {
     /// Each row's name and a hash of its value, in any order. It is asked for only when two replicas compare.
     fn prints(&self) -> Vec<(Name, u64)>;

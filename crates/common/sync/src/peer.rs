@@ -8,6 +8,7 @@ use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use serde::Serialize;
 
+use crate::changed::{Changed, Turn};
 use crate::compare::{List, Prints};
 use crate::message::{Item, Message};
 use crate::{Pace, Table};
@@ -23,7 +24,7 @@ pub struct Peer<Name> {
     digest: Option<bool>,
     has_met: bool,
     lists: VecDeque<List<Name>>,
-    changed: BTreeSet<Name>,
+    changed: Changed<Name>,
     /// Those of them that are owed only as this side lacks them. Such a row is not sent back if it comes meanwhile.
     lacking: BTreeSet<Name>,
     /// The latest batch of each row that is not yet acknowledged.
@@ -63,7 +64,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             digest: None,
             has_met: false,
             lists: VecDeque::new(),
-            changed: BTreeSet::new(),
+            changed: Changed::new(),
             lacking: BTreeSet::new(),
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
@@ -80,6 +81,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     /// A row is new, different or gone.
     pub fn note_change(&mut self, name: Name) {
         self.changed.insert(name);
+        self.lacking.remove(&name);
+    }
+
+    /// The same for a row that should go before others, or behind them.
+    pub fn note_change_in(&mut self, turn: Turn, name: Name) {
+        self.changed.insert_in(turn, name);
         self.lacking.remove(&name);
     }
 
@@ -146,7 +153,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         self.patience.reset();
         names.retain(|name| {
             let is_latest = self.sent.get(name) == Some(&number);
-            is_latest && self.sent.remove(name).is_some() && !self.changed.contains(name)
+            is_latest && self.sent.remove(name).is_some() && self.changed.settle(name)
         });
         names
     }
