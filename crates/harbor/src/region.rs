@@ -108,7 +108,7 @@ enum Command {
         #[arg(long)]
         overrule: bool,
         /// A node, desk or alerter that you yourself have listed, renewed or revoked since; may be repeated
-        #[arg(long, value_name = "NAME", requires = "overrule")]
+        #[arg(long, value_name = "NAME")]
         keep: Vec<String>,
     },
     /// Mark a lost or stolen node as revoked in the region file
@@ -198,6 +198,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Command::ReplaceKey { folder, spare, overrule, keep } => {
+            let overrule = overrule || Deployment::has_only_doubtful_plan(&folder, &spare)?;
+            anyhow::ensure!(
+                overrule || keep.is_empty(),
+                "--keep needs --overrule, as no key is left out without that"
+            );
             let options = SignOptions { least_serial, renumber: false, overrule };
             let Replaced { serial, overruled, strangers, stranded_plan } =
                 Deployment::replace_key(&folder, &Replacement { spares: spare, keep, options })?;

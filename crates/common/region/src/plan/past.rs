@@ -65,6 +65,11 @@ impl Role {
     }
 }
 
+/// Says that a treaty with this county has ended, after so many earlier ones.
+fn ending(founder: &[u8; 32], count: usize) -> Print {
+    print_of(founder, &format!("treaty ended {count}"))
+}
+
 fn print_of(key: &[u8; 32], meaning: &str) -> Print {
     let hash = blake3::keyed_hash(key, meaning.as_bytes());
     std::array::from_fn(|index| hash.as_bytes()[index])
@@ -118,6 +123,11 @@ impl Plan {
         self.succession.handovers.len() + nodes.filter(|&node| !self.region.is_guest(node)).count()
     }
 
+    /// How often a treaty with that county has ended. Release 0.5 kept no count.
+    pub fn endings_with(&self, founder: &[u8; 32]) -> usize {
+        (0..).take_while(|&count| self.past.retired.contains(&ending(founder, count))).count()
+    }
+
     /// Whether any earlier plan trusted a key that this one doesn't.
     pub fn has_dropped_keys(&self) -> bool {
         !self.past.retired.is_empty() || self.succession.operator() != self.succession.founder()
@@ -140,7 +150,11 @@ impl Plan {
         for earlier in earlier {
             self.follow_desks_of(earlier);
             let absent = earlier.trusted_beyond(self).filter(|holder| !self.voids(holder));
-            let absences = Vec::from_iter(absent.map(|holder| earlier.past.next_absence(&holder)));
+            let mut absences = Vec::from_iter(absent.map(|holder| earlier.past.next_absence(&holder)));
+            let founders =
+                |plan: &Self| BTreeSet::from_iter(plan.region.counties().iter().map(|it| it.founder));
+            let ended = &founders(earlier) - &founders(self);
+            absences.extend(ended.iter().map(|founder| ending(founder, earlier.endings_with(founder))));
             let past = &mut self.past;
             past.since = past.since.max(earlier.past.since.or(Some(earlier.serial)));
             past.retired.extend(earlier.past.retired.iter().chain(&absences));

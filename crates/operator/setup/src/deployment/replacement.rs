@@ -77,6 +77,17 @@ impl Deployment {
         }
     }
 
+    /// Whether the folder has no plan of its own, and its copied one trusts keys that no spare lists. A thief may have
+    /// signed that one, so it must be overruled.
+    pub fn has_only_doubtful_plan(folder: &Path, spares: &[PathBuf]) -> anyhow::Result<bool> {
+        let Some(plan) = latest_plan(folder)?.filter(|plan| own_plan(folder, plan).is_none()) else {
+            return Ok(false);
+        };
+        let spares = spares.iter().map(|file| SpareFile::load(file)).collect::<Result<Vec<_>, _>>()?;
+        let spare = spares.into_iter().find(|it| Some(it.key.id()) == plan.succession.next_signer());
+        Ok(spare.and_then(|it| it.roll).is_some_and(|roll| !strangers(&plan, None, Some(&roll)).is_empty()))
+    }
+
     /// Signs the latest plan again with a new key. With a spare, the old key is not needed.
     pub fn replace_key(
         folder: &Path,

@@ -59,10 +59,12 @@ fn on_grid(ours: &Region, theirs: &Region, node: &Node) -> [f64; 2] {
 }
 
 /// Gives their guests the keys, places and addresses that their plan has, if the treaty stands.
-pub(super) fn refresh_guests(region: &mut Region, theirs: &Theirs) {
+pub(super) fn refresh_guests(region: &mut Region, theirs: &Theirs, is_wanted: fn(&Guest) -> bool) {
     let Some(code) = super::row_of(region, &theirs.founder).map(|row| row.code) else { return };
     let Some(mut treaties) = region.treaties.take() else { return };
-    for guest in treaties.guests.iter_mut().filter(|guest| guest.name.county() == Some(code)) {
+    for guest in
+        treaties.guests.iter_mut().filter(|guest| guest.name.county() == Some(code) && is_wanted(guest))
+    {
         let id = NodeId::numbered(guest.name.number());
         let Some(&key) = theirs.plan.key(id) else {
             region.nodes[guest.node.index()].revoked = true;

@@ -62,10 +62,11 @@ pub fn agree(
 
     let (mut maps, mut warnings) = (Vec::new(), Vec::new());
     for theirs in given {
-        // The folder keeps the plan of a county whose treaty has ended.
+        // The folder keeps the plan of a county whose treaty has ended, unless it is from an older backup.
+        let had_treaty = theirs.earlier.is_some() || own.endings_with(&theirs.founder.0) > 0;
         let is_over = match row_of(&own.region, &theirs.founder) {
             Some(_) => theirs.has_ended(&founder, code),
-            None => theirs.earlier.is_some() && !terms.renews,
+            None => had_treaty && !terms.renews,
         };
         match row_of(&region, &theirs.founder) {
             _ if !is_over => maps.push(admit(&mut region, &founder, theirs)?),
@@ -77,7 +78,10 @@ pub fn agree(
         warnings.extend(border::mirror(&mut region, map)?);
     }
     terms.add_to(&mut region, &maps)?;
-    kept.iter().chain(given).for_each(|theirs| border::refresh_guests(&mut region, theirs));
+    // In a restored folder, a kept plan may be older than what the region has taken from its county.
+    kept.iter()
+        .for_each(|theirs| border::refresh_guests(&mut region, theirs, |guest| guest.key == border::NO_KEY));
+    given.iter().for_each(|theirs| border::refresh_guests(&mut region, theirs, |_| true));
     warnings.extend(border::keep_out(&mut region, own, kept.iter().chain(given)));
     add_modems_on(&mut region, Region::is_shared);
 
@@ -229,7 +233,8 @@ impl Theirs {
         let is_over =
             |plan: &Plan| row_of(&plan.region, ours).is_none() && border::was_agreed(&plan.region, code);
         let had_row = self.earlier.as_ref().is_some_and(|plan| row_of(&plan.region, ours).is_some());
-        match had_row {
+        let endings = |plan: &Plan| plan.endings_with(&ours.0);
+        match had_row || endings(&self.plan) > self.earlier.as_ref().map_or(0, endings) {
             true => row_of(&self.plan.region, ours).is_none(),
             false => is_over(&self.plan) && !self.earlier.as_ref().is_some_and(is_over),
         }
