@@ -14,12 +14,12 @@ test("Family tells the truth", { timeout: 600_000 }, async (context) => {
   await cove.setUp();
   const step = stepper(context, browser);
   const anaCard = cove.settle("Ana");
-  for (const name of ["Ben", "Eli"]) {
+  for (const name of ["Ben", "Cai"]) {
     cove.script("Ana", "add", cove.settle(name));
     cove.script(name, "family", "add", anaCard);
     await cove.startApp(name);
   }
-  cove.script("Ana", "family", "add", "Ben", "Eli");
+  cove.script("Ana", "family", "add", "Ben", "Cai");
   const ana = await Speaker.begin(browser, (await cove.startApp("Ana")).link, "en");
   const row = (/** @type {string[]} */ ...texts) =>
     texts.reduce((it, hasText) => it.filter({ hasText }), ana.dialog.getByRole("listitem"));
@@ -41,15 +41,15 @@ test("Family tells the truth", { timeout: 600_000 }, async (context) => {
 
   await step("someone whom she has unticked hears that her need is over, and nothing else", async () => {
     cove.script("Ana", "check-in", "--supplies", "fuel", "--until", "delivered");
-    cove.script("Ana", "family", "remove", "Eli");
+    cove.script("Ana", "family", "remove", "Cai");
     cove.script("Ana", "check-in");
     await row("Ben", "You: I’m safe", "You: I need supplies").waitFor();
     await ana.show("Tell your family");
     await ana.click(ana.dialog.getByLabel("I no longer need supplies"));
-    await ana.dialog.getByText(/Eli.* will hear only/).waitFor();
+    await ana.dialog.getByText(/Cai.* will hear only/).waitFor();
     await ana.submit("Tell your family");
-    await row("Eli").waitFor({ state: "detached" });
-    const hers = () => JSON.parse(cove.script("Eli", "family"));
+    await row("Cai").waitFor({ state: "detached" });
+    const hers = () => JSON.parse(cove.script("Cai", "family"));
     while (hers().need) await ana.page.waitForTimeout(200);
     assert.deepEqual([hers().heard.item, hers().is_safe], [{ kind: "need_ended" }, false]);
   });
