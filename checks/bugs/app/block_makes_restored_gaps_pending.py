@@ -32,4 +32,8 @@ def pending():
     return sum(it["count"] for it in lines("new", "list", "ben") if it["state"] == "pending")
 
 
-finish(until(lambda: not pending(), 20), "no pending gap", f"Ana's lines are {[it['text'] or it['state'] for it in lines('new', 'list', 'ben')]}")
+finish(
+    until(lambda: not pending(), 20),
+    "no pending gap",
+    f"Ana's lines are {[it['text'] or it['state'] for it in lines('new', 'list', 'ben')]}",
+)

@@ -21,4 +21,8 @@ assert eve not in members("cai") and lines("ben", "list")
 if not CONTROL:
     app("ben", "group", "leave", "street")
 post = json.loads(app("ana", "send", "--to", "street", "The key is under the mat").stdout)
-finish(all(it["to"]["key"] != eve for it in post["group"]["copies"]), "no copy for Eve", f"Eve reads {texts('eve', 'street')}")
+finish(
+    all(it["to"]["key"] != eve for it in post["group"]["copies"]),
+    "no copy for Eve",
+    f"Eve reads {texts('eve', 'street')}",
+)

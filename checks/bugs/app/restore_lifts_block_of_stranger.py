@@ -22,4 +22,8 @@ assert send("eve", "ana", "I know where you live", "saved")
 assert received("ana") == ["Hello"]
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 page("new", 2)
-finish(not until(lambda: "I know where you live" in received("new"), 90), "the discarded text stays away", f"Ana reads {received('new')}")
+finish(
+    not until(lambda: "I know where you live" in received("new"), 90),
+    "the discarded text stays away",
+    f"Ana reads {received('new')}",
+)

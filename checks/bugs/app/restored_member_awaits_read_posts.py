@@ -14,7 +14,9 @@ assert until(lambda: members("ana") and members("cai"), 30)
 if CONTROL:
     assert send("cai", "street", "Hello", "saved") and texts("ana", "street")
 app("ana", "backup", "ana.backup", input=PASSPHRASE)
-assert all(send("cai", "street", f"Post {i}", "saved") for i in range(3)) and "Post 2" in texts("ana", "street")
+assert all(send("cai", "street", f"Post {i}", "saved") for i in range(3)) and "Post 2" in texts(
+    "ana", "street"
+)
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 page("new", 3)
 assert until(lambda: not group("new")["group"]["is_from_backup"], 30)

@@ -16,8 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::api::{
-    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Status, Trust,
-    Visit,
+    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Problem, Status, Trust, Visit,
 };
 use harbor_desktop::{Folder, Page, Session};
 
@@ -347,7 +346,7 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
             session.call::<()>(&Command::GiveName { is_given: choice == "yes" })?
         }
         Script::UseHere => session.call::<()>(&Command::UseHere)?,
-        Script::Cancel { message } => drop(print([session.call::<Message>(&Command::Cancel { message })?])?),
+        Script::Cancel { message } => return mail::cancel(session, message),
         Script::Save { message, out } => save(&out, session.call(&Command::File { message })?)?,
         Script::Backup { out, without_files } => {
             let command = Command::Backup { passphrase: passphrase()?, with_files: !without_files };

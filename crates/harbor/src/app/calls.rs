@@ -21,7 +21,7 @@ pub struct CallArgs {
     #[arg(long, conflicts_with = "without_name")]
     with_name: bool,
     /// Where you are, such as "41.49, -71.31" [default: the desk sees only your gateway]
-    #[arg(long, value_name = "POSITION", value_parser = Position::parse, allow_hyphen_values = true)]
+    #[arg(long, value_name = "POSITION", value_parser = Position::parse_typed, allow_hyphen_values = true)]
     at: Option<Position>,
     /// The stage to wait for
     #[arg(long, value_enum, default_value_t = Goal::Shown)]

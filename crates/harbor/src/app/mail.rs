@@ -43,14 +43,7 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     let deadline = args.timeout_s.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
     let (mut seen, mut left) =
         (args.after.unwrap_or(session.present_revision()), args.count.unwrap_or(usize::MAX));
-    // Any member may rename a group. A person's name is the resident's own, and follows them to a new card.
-    let mut contact = args.contact;
-    if let Some(name) = &mut contact
-        && let Ok(Conversation { key, group: Some(_), .. }) =
-            session.call(&Command::Open { contact: name.clone() })
-    {
-        *name = key;
-    }
+    let contact = args.contact.map(|it| resolved(session, it)).transpose()?;
     let mut was_displaced = false;
     while left > 0 {
         let is_news = |status: &Status| is_displaced(status) != was_displaced;
@@ -68,6 +61,18 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     Ok(Exit::Done)
 }
 
+/// Any member may rename a group while a command runs. A person's name is the resident's own, and follows them to a new card.
+fn resolved(session: &mut Session, contact: String) -> anyhow::Result<String> {
+    let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
+    Ok(if conversation.group.is_some() { conversation.key } else { contact })
+}
+
+/// The gateway is told as soon as the app is attached.
+pub(super) fn cancel(session: &mut Session, message: i64) -> anyhow::Result<Exit> {
+    print([session.call::<Message>(&Command::Cancel { message })?])?;
+    await_gateway(session).and(Ok(Exit::Done))
+}
+
 pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<Exit> {
     let exit = fetch(session)?;
     tell_if_displaced(session);
@@ -80,7 +85,7 @@ pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Re
         _ = session.call::<()>(&said);
     }
     match contact {
-        Some(contact) => list_messages(session, &contact)?,
+        Some(contact) => resolved(session, contact).and_then(|contact| list_messages(session, &contact))?,
         None => list_conversations(session)?,
     }
     Ok(exit)

@@ -18,6 +18,8 @@ use crate::output::complain;
 
 /// A gateway in reach saves a message well within this.
 pub(super) const DEFAULT_TIMEOUT_S: u32 = 30;
+/// Over IP, a member whose app is open puts a restored list right well within this.
+const LIST_WAIT: Duration = Duration::from_secs(30);
 pub(super) const TIMED_OUT: &str =
     "Timed out. The message is kept, and goes whenever the app runs: don't send it again.";
 pub(super) const DEMOTED: &str =
@@ -37,7 +39,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["text", "emergency"])]
     file: Option<PathBuf>,
     /// Send this position, such as "41.49, -71.31". A text is then optional
-    #[arg(long, value_name = "POSITION", value_parser = Position::parse, allow_hyphen_values = true)]
+    #[arg(long, value_name = "POSITION", value_parser = Position::parse_typed, allow_hyphen_values = true)]
     #[arg(conflicts_with_all = ["file", "emergency"])]
     at: Option<Position>,
     /// Pass on this contact's card, with your name for them. A text is then optional
@@ -84,13 +86,29 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     deliver(session, contacts, &content, messages, args.wait)
 }
 
-/// Word that a member was removed may be waiting at the gateway, and they must get no copy. So may the invitation to
-/// a group whose name the app doesn't know yet.
+/// Word that a member was removed may be waiting at the gateway, and they must get no copy. So may an invitation.
 fn catch_up_on_groups(session: &mut Session, named: &[String]) -> anyhow::Result<()> {
+    let open = |session: &mut Session, contact: &String| {
+        session.call::<Conversation>(&Command::Open { contact: contact.clone() })
+    };
+    if named.iter().all(|contact| open(session, contact).is_ok_and(|it| it.group.is_none())) {
+        return Ok(());
+    }
+    super::mail::fetch(session)?;
+    let deadline = Instant::now() + LIST_WAIT;
     for contact in named {
-        let conversation = session.call::<Conversation>(&Command::Open { contact: contact.clone() });
-        if conversation.ok().is_none_or(|it| it.group.is_some()) {
-            return super::mail::fetch(session).map(drop);
+        loop {
+            let seen = session.status().revision;
+            if !open(session, contact)?.group.is_some_and(|group| group.is_from_backup) {
+                break;
+            }
+            let can_hear = session.status().gateway.is_some() && Instant::now() < deadline;
+            if !(can_hear && session.wait_until(Some(deadline), |status| status.revision != seen)?) {
+                complain(format_args!(
+                    "The list of {contact:?} is from a backup, and no member has confirmed it. Someone who was removed may get this."
+                ));
+                break;
+            }
         }
     }
     Ok(())
@@ -113,6 +131,9 @@ pub(super) fn checked_recipients(
                 "The group lists the old key of {:?}, which gets no copy. Remove {}, and add the new one.",
                 member.name, member.key
             ));
+        }
+        for member in conversation.group.iter().flat_map(|it| &it.members).filter(|it| it.lacks_treaty) {
+            complain(format_args!("No treaty reaches the county of {:?}, so their copy waits.", member.name));
         }
         let is_call = conversation.is_desk && is_emergency;
         ensure!(conversation.trust != Trust::Blocked || is_call, "{contact:?} is blocked");

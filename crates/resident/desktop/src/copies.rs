@@ -1,6 +1,6 @@
 //! Notices a folder that has been copied, or put back from a copy. The app may have gone on since, so that is a restore.
 //!
-//! The folder holds an empty file that is renamed for each run, and the database says which file and which run. In a
+//! The folder holds an empty file that is renamed as each run begins and ends, and the database says which file and which run. In a
 //! copy it is another file. Under a copy that was laid over the folder, the file of a later run is still there.
 
 use std::fs;
@@ -18,7 +18,7 @@ const PREFIX: &str = "app.run-";
 /// Linux's magic numbers for FUSE, CIFS and SMB2, which may number their files afresh at each mount.
 const RENUMBERING: [u32; 3] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 
-/// Call once, before the engine has a link. If it fails or is cut short, the next start comes to the same verdict.
+/// Call first before the engine has a link. If it fails or is cut short, the next start comes to the same verdict.
 pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), Problem> {
     let database = folder.database().map_err(Problem::storage)?;
     let folder = database.parent().expect("it is in the folder");

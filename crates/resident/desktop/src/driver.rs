@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::Folder;
-use crate::api::{Input, Problem, Status};
+use crate::api::{Command, Input, Problem, Status};
 use crate::link::{DIALS_AT_ONCE, Sockets};
 use crate::reserve::ReserveFile;
 
@@ -42,6 +42,7 @@ pub enum Errand {
 
 pub struct Driver {
     app: Device,
+    folder: Folder,
     sockets: Sockets,
     news: mpsc::Receiver<SocketEvent>,
     pub status: watch::Sender<Status>,
@@ -62,6 +63,7 @@ impl Driver {
         let ((sender, news), status) = (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status()));
         Ok(Self {
             app,
+            folder: folder.clone(),
             sockets: Sockets::new(sender),
             news,
             status,
@@ -79,7 +81,11 @@ impl Driver {
             self.flush();
             tokio::select! {
                 Some(Request { input, answer }) = requests.recv() => {
+                    let is_cancel = matches!(input, Input::Own(Command::Cancel { .. }));
                     let outcome = self.app.handle_input(now(), input);
+                    if is_cancel {
+                        self.outdate_copies();
+                    }
                     self.flush();
                     let _ = answer.send(outcome);
                 }
@@ -93,8 +99,14 @@ impl Driver {
         }
     }
 
+    /// A copy that was taken earlier in this run is then known for one. A full disk stops nothing.
+    fn outdate_copies(&mut self) {
+        let _ = crate::copies::begin_run(&self.folder, self.app.engine_mut(), now());
+    }
+
     /// Returns once the last packets have left.
     pub async fn finish(mut self) {
+        self.outdate_copies();
         while !self.app.is_drained() {
             self.wait().await;
             self.keep_time().await;

@@ -53,4 +53,13 @@ test("Family tells the truth", { timeout: 600_000 }, async (context) => {
     while (hers().need) await ana.page.waitForTimeout(200);
     assert.deepEqual([hers().heard.item, hers().is_safe], [{ kind: "need_ended" }, false]);
   });
+
+  await step("a group's details follow its list", async () => {
+    cove.script("Ana", "group", "make", "Street", "Ben");
+    await ana.press("Close");
+    await ana.openChat("Street");
+    await ana.show("Group details", "Street");
+    cove.script("Ana", "group", "add", "Street", "Cai");
+    await row("Cai").waitFor();
+  });
 });

@@ -4,6 +4,11 @@
 /** @type {Record<string, string[]>} */
 export default {
   // Groups
+  "A link is slow or down: texts over it take {span}": [
+    "Un enlace está lento o caído: los textos que lo usan tardan {span}",
+    "Yon lyen dousman oswa an pàn: mesaj ki pase ladan l pran {span}",
+    "有一条链路很慢或已中断：经由它的短信需要{span}",
+  ],
   "No treaty reaches the county of {names}, so what you write waits for them.": [
     "Ningún tratado llega al condado de {names}, así que lo que usted escribe queda en espera.",
     "Pa gen trete ki rive nan konte {names}, donk sa ou ekri pou yo ap tann.",

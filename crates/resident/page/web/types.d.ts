@@ -732,6 +732,14 @@ network: string, name: string,
  */
 has_treaty: boolean,
 /**
+ * The resident was last in this network. Neither a lost link nor a restart changes that.
+ */
+is_here: boolean,
+/**
+ * A call should be made here, as the resident is in this host and it has desks.
+ */
+takes_calls: boolean,
+/**
  * The device could not store it, so it ends with the app.
  */
 is_temporary: boolean, status: Status, };

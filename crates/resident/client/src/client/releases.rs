@@ -19,7 +19,7 @@ use crate::{Error, MessageId, RecordKey, Storage};
 
 /// If a link lasts this long after a release, that has reached the node's disk.
 const HEARD_AFTER: Duration = Duration::from_secs(60);
-/// Past this the oldest is taken as heard. If it was not, its copy stays until it expires.
+/// Past this the oldest that has been said is taken as heard. If it was not, its copy stays until it expires.
 const MOST_IN_DOUBT: usize = 1024;
 /// The same for copies at nodes that we have left, to which we may never return.
 const MOST_LEFT: usize = 1024;
@@ -107,7 +107,7 @@ impl<S: Storage> Client<S> {
             self.tell_node(ToNode::Release(bundle));
             next = self.take_replaced(bundle);
         }
-        while self.releases.in_doubt.len() > MOST_IN_DOUBT {
+        while self.link.is_attached() && self.releases.in_doubt.len() > MOST_IN_DOUBT {
             self.releases.in_doubt.pop_front().inspect(|&(row, ..)| self.records.remove(Table::Release, row));
         }
     }

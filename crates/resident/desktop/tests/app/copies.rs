@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use harbor_desktop::Folder;
-use harbor_desktop::api::{Content, State};
+use harbor_desktop::api::{Command, Content, Message, State};
 
 use crate::town::Town;
 
@@ -68,5 +68,18 @@ fn a_folder_that_is_renamed_keeps_its_drafts() -> Result<()> {
     fs::rename(town.path("Ana"), town.path("moved"))?;
     let states = Vec::from_iter(town.open("moved")?.messages("Ben")?.iter().map(|line| line.state));
     assert_eq!(states, [State::Waiting]);
+    Ok(())
+}
+
+#[test]
+fn a_copy_of_a_running_app_that_is_laid_back_sends_nothing_that_was_cancelled_since() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (mut ana, _ben) = town.friends()?;
+    let message = ana.say("Ben", "draft")?.id;
+    copy(&town.path("Ana"), &town.path("copy"))?;
+    ana.0.call::<Message>(&Command::Cancel { message })?;
+    drop(ana);
+    copy(&town.path("copy"), &town.path("Ana"))?;
+    assert_eq!(town.open("Ana")?.messages("Ben")?[0].state, State::Withheld);
     Ok(())
 }

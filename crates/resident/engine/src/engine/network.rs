@@ -187,14 +187,14 @@ impl Network {
             let offline = plain(Pace::Offline, "No gateway in reach: messages wait on this device");
             return (offline, BTreeMap::new());
         };
-        let has_windows = region.has_windows();
+        let slow = SlowLinks::of(region);
         // A gateway always reaches itself, which says nothing unless it is the only one, or stands for a host.
         let mut homes = self.homes_of_interest(region);
         if homes.len() > 1 && !here.is_abroad() {
             homes.remove(&here);
         }
         let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
-        let whole = summarise(&outlooks, has_windows);
+        let whole = summarise(&outlooks, slow);
         let is_cut_off = whole.phrases[0].template == CUT_OFF;
         let whole = if self.is_failing { plain(Pace::NoPath, FAILING) } else { whole };
 
@@ -212,7 +212,7 @@ impl Network {
             _ if is_cut_off => whole.clone(),
             Some(Outlook::NoPath) => plain(Pace::NoPath, "Their area is cut off: messages to it wait"),
             outlook => {
-                let line = summarise(outlook.copied().as_slice(), has_windows);
+                let line = summarise(outlook.copied().as_slice(), slow);
                 with_late_text(line, outlook.map_or(0, wait_s), waits(Some(card.key)).text_s)
             }
         };
@@ -243,8 +243,27 @@ fn wait_s(outlook: &Outlook) -> u64 {
     if let Outlook::Slow { wait, .. } = outlook { wait.as_secs().max(SHORTEST_ESTIMATE_S) } else { 0 }
 }
 
-/// A node doesn't say whether a slow path is a radio or a planned window, so with windows it may be either.
-fn summarise(outlooks: &[Outlook], has_windows: bool) -> Reach {
+/// A node doesn't say what makes a path slow, so the plan must.
+#[derive(Clone, Copy)]
+enum SlowLinks {
+    Neither,
+    Radios,
+    /// And perhaps radios.
+    Windows,
+}
+
+impl SlowLinks {
+    fn of(region: &Region) -> Self {
+        let map = &region.plan.region;
+        match (region.has_windows(), map.channels.is_empty() && map.counties().is_empty()) {
+            (true, _) => Self::Windows,
+            (_, true) => Self::Neither,
+            _ => Self::Radios,
+        }
+    }
+}
+
+fn summarise(outlooks: &[Outlook], slow: SlowLinks) -> Reach {
     let (is_any_fast, is_any_cut) = (outlooks.contains(&Outlook::Fast), outlooks.contains(&Outlook::NoPath));
     let Some(wait_s) = outlooks.iter().map(wait_s).max().filter(|&wait_s| wait_s > 0) else {
         return match (is_any_fast, is_any_cut) {
@@ -254,11 +273,12 @@ fn summarise(outlooks: &[Outlook], has_windows: bool) -> Reach {
             (false, false) => plain(Pace::Unknown, "At a gateway: checking the network"),
         };
     };
-    let estimate = match (has_windows, is_any_fast) {
-        (false, false) => "Radio only: texts take {span}",
-        (false, true) => "Radio only to some places: texts take {span}",
-        (true, false) => "Radio or scheduled link only: texts take {span}",
-        (true, true) => "Radio or scheduled link only to some places: texts take {span}",
+    let estimate = match (slow, is_any_fast) {
+        (SlowLinks::Neither, _) => "A link is slow or down: texts over it take {span}",
+        (SlowLinks::Radios, false) => "Radio only: texts take {span}",
+        (SlowLinks::Radios, true) => "Radio only to some places: texts take {span}",
+        (SlowLinks::Windows, false) => "Radio or scheduled link only: texts take {span}",
+        (SlowLinks::Windows, true) => "Radio or scheduled link only to some places: texts take {span}",
     };
     let mut phrases = vec![Phrase::new(estimate, wait_s)];
     phrases.extend(is_any_cut.then(|| Phrase::new("Some places are cut off: messages to them wait", 0)));
@@ -335,14 +355,21 @@ mod tests {
             (&[Outlook::Fast, Outlook::NoPath], "Some places are cut off: messages to them wait"),
             (&[Outlook::NoPath], CUT_OFF),
         ] {
-            assert_eq!(summarise(outlooks, false).text, text);
+            assert_eq!(summarise(outlooks, SlowLinks::Radios).text, text);
         }
     }
 
     #[test]
+    fn a_region_with_no_radio_speaks_of_none() {
+        let line = summarise(&[Outlook::Fast, slow(10)], SlowLinks::Neither);
+        assert_eq!(line.text, "A link is slow or down: texts over it take about a minute");
+    }
+
+    #[test]
     fn an_estimate_is_withdrawn_once_a_text_has_outlived_it() {
-        let line =
-            |outlook, waited_s| with_late_text(summarise(&[outlook], false), wait_s(&outlook), waited_s).text;
+        let line = |outlook, waited_s| {
+            with_late_text(summarise(&[outlook], SlowLinks::Radios), wait_s(&outlook), waited_s).text
+        };
         assert_eq!(line(slow(10), 65), "Radio only: texts take about a minute");
         assert_eq!(
             line(slow(10), 200),
@@ -357,7 +384,10 @@ mod tests {
     #[test]
     fn seconds_are_not_promised_over_an_emergency_that_waits() {
         let line = |emergency_s| {
-            with_late_emergency(summarise(&[Outlook::Fast], false), Waits { text_s: 0, emergency_s })
+            with_late_emergency(
+                summarise(&[Outlook::Fast], SlowLinks::Radios),
+                Waits { text_s: 0, emergency_s },
+            )
         };
         assert_eq!(line(5).pace, Pace::Fast);
         assert_eq!(

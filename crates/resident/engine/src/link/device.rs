@@ -84,6 +84,11 @@ impl Device {
         outcome
     }
 
+    /// The resident's own.
+    pub fn engine_mut(&mut self) -> &mut Engine {
+        &mut self.home.engine
+    }
+
     /// As [`Engine::hide_calls`].
     pub fn hide_calls(&mut self) {
         self.home.hide_calls();

@@ -216,6 +216,9 @@ impl Store {
             }
             Ok(_) if has_item && !body.has_words() => Ok(()),
             Ok(plain) if body.has_words() => {
+                if travelled.is_none() {
+                    self.forget_sent_draft(id, &String::from_utf8_lossy(&plain))?;
+                }
                 self.run("UPDATE message SET text = ?2 WHERE id = ?1", (id, String::from_utf8_lossy(&plain)))
             }
             _ => self.run("UPDATE message SET state = ?2 WHERE id = ?1", (id, Spelt(State::Unreadable))),

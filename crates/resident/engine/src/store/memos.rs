@@ -11,6 +11,13 @@ const LARGEST_MEMO_BYTES: usize = 64 << 10;
 const MOST_MEMOS: u32 = 10_000;
 
 impl Store {
+    /// The page may not live to say that its draft has gone. What it last saved may lack the last words.
+    pub(super) fn forget_sent_draft(&self, line: i64, text: &str) -> rusqlite::Result<()> {
+        let sql = "DELETE FROM memo WHERE key = (SELECT 'draft ' || contact FROM message WHERE id = ?)
+            AND instr(?, trim(text, char(9, 10, 32))) = 1";
+        self.run(sql, (line, text))
+    }
+
     /// All but the history of CAP files, which may be large.
     pub fn memos(&self) -> rusqlite::Result<BTreeMap<String, String>> {
         let rows = self.rows("SELECT key, text FROM memo WHERE key NOT GLOB 'cap.[0-9] *'", [], |row| {

@@ -1,6 +1,8 @@
 //! A relative's state changes only by what that relative sends.
 
+use harbor_bundle::Instant;
 use harbor_engine::api::{Command, Content, Item, Relative, State};
+use harbor_engine::{Database, Engine, Now};
 use serde_json::{Value, json};
 
 use crate::county::County;
@@ -145,4 +147,26 @@ fn a_check_in_that_never_left_does_not_answer_his_question() {
     assert!(!street.relative(ANA, "Ben").is_asking);
     street.stop_sending(ANA, answer);
     assert!(street.relative(ANA, "Ben").is_asking);
+}
+
+/// Release 0.5.0 wrote the sample.
+#[test]
+fn contacts_groups_and_needs_of_version_7_open_whole() {
+    let (sample, mut database) = (include_bytes!("v7-ana.db"), Database::open_in_memory().unwrap());
+    database.deserialize_read_exact("main", &sample[..], sample.len(), false).unwrap();
+    let now = Now { wall: Instant::from_micros(1_799_500_000_000_000), steady: Instant::ZERO };
+    let mut engine = Engine::open(database, now).unwrap();
+    let ben = engine.handle_command(now, Command::Family).unwrap()[0].take();
+    let told = [
+        &ben["needs"][0]["text"],
+        &ben["need"]["text"],
+        &ben["our_need"]["text"],
+        &ben["conversation"]["trust"],
+    ];
+    assert_eq!(told, ["insulin", "water", "fuel", "verified"]);
+    let street = engine.handle_command(now, Command::Open { contact: "street".into() }).unwrap();
+    assert_eq!(
+        [&street["group"]["members"][2]["name"], &street["last"]["text"], &street["trust"]],
+        ["cai", "Hello", "accepted"]
+    );
 }

@@ -8,4 +8,5 @@ mod county;
 mod family;
 mod groups;
 mod marks;
+mod random;
 mod street;

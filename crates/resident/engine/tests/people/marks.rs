@@ -166,3 +166,33 @@ fn what_her_lost_device_confirmed_after_a_block_is_not_awaited() {
     street.say(CAI, "Ana", "Are you back?");
     assert!(!states(&mut street, ANA, "Cai").contains(&State::Pending));
 }
+
+#[test]
+fn a_draft_goes_in_the_commit_that_sends_it_and_another_stays() {
+    let (mut street, _) = neighbours();
+    let key = format!("draft {}", street.key_of(CAI));
+    street.order(ANA, Command::SetMemo { key: key.clone(), text: "We are ".into() });
+    for (text, is_kept) in [("From a script", true), ("We are at the school", false)] {
+        street.say(ANA, "Cai", text);
+        assert_eq!(street.ask::<serde_json::Value>(ANA, Command::Memos).unwrap()[&key].is_string(), is_kept);
+    }
+}
+
+#[test]
+fn a_post_counts_the_members_who_got_no_copy() {
+    let (mut street, group) = neighbours();
+    street.know(ANA, &[BEN]);
+    street.say(ANA, &group, "Before Ben");
+    street.edit_group(ANA, &group, None, [&["Ben"], &[]]);
+    street.order(ANA, Command::SetTrust { contact: "Ben".into(), trust: Trust::Blocked });
+    street.say(ANA, &group, "Not for Ben");
+    let posts = street.lines_with(ANA, &group).into_iter().filter(|it| it.text.is_some());
+    assert_eq!(Vec::from_iter(posts.map(|it| it.group.unwrap().left_out)), [0, 1]);
+}
+
+#[test]
+fn a_name_is_only_the_line_before_a_card_whatever_ends_the_lines() {
+    let mut street = street();
+    let mail = format!("Dear Ana,\rhere is my card:\r{}\rLove", street.card_of(BEN));
+    assert_eq!(street.add_card(ANA, mail).name, "Ben");
+}

@@ -54,7 +54,7 @@ export async function showEmergency(open) {
     ...people
       .filter(
         ({ trust, is_desk, party }) =>
-          trust !== "blocked" && !(is_desk && !can_call) && party !== "dispatch" && party !== "caller",
+          trust !== "blocked" && !(is_desk && !can_call) && !["dispatch", "caller", "group"].includes(party),
       )
       .map((it) => ({
         key: it.key,
