@@ -2,12 +2,11 @@
 her gateway gives her the roster, which says that Eve is blocked. The discarded text is then shown.
 Right: what was discarded stays away. (CONTROL: the backup is made after the block.)"""
 
-import time
 
-from apps import app, lines, page, send
+from apps import app, page, send
 from client_rig import received
 from reports_rig import PASSPHRASE, key, know, one_gateway
-from rig import CONTROL, finish, kill, until
+from rig import CONTROL, finish, until
 
 _, cards = one_gateway("ana", "eve")
 know("eve", cards, "ana")
