@@ -329,3 +329,13 @@ fn meshcore_allows_for_a_boards_amplifier() {
     assert_eq!(set("Ikoka Stick-E22-33dBm (Xiao_nrf52)", 14), refused(14, 16));
     assert_eq!(set("Ikoka Handheld E22 30dBm (Xiao_nrf52)", 31), refused(31, 30));
 }
+
+/// The channel stays busy with what the modem can't read, so it says nothing, as it would on an empty one.
+#[test]
+#[should_panic(expected = "the frame is taken to have left")]
+fn known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left() {
+    let mut host = host(ModemKind::Kiss);
+    host.handle_command(at(0), transmit(b"a"));
+    let is_given_up = (1..60).any(|second| host.drive(at(1000 * second)).is_err());
+    assert!(is_given_up || !events(&mut host).contains(&ModemEvent::Left), "the frame is taken to have left");
+}

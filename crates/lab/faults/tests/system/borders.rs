@@ -269,3 +269,13 @@ fn an_evacuees_notes_and_her_mail_go_round_a_county_that_passes_nothing_on() {
         story.play(24 * HOUR_S, &SETTLED);
     }
 }
+
+/// The other way takes at most ten minutes.
+#[test]
+#[should_panic(expected = "the text waits for a repair")]
+fn known_issue_a_text_soon_goes_round_a_county_that_passes_nothing_on() {
+    let mut story = county_between();
+    story.send(1000, [ANN, BOB], 60);
+    let wait_s = crate::fairness::shown_s(&story.play(3 * HOUR_S, &SETTLED), ANN) - 1000;
+    assert!(wait_s < 45 * 60, "the text waits for a repair, for {wait_s} s");
+}

@@ -102,3 +102,15 @@ fn a_text_passes_a_full_home_that_must_send_it_on_by_radio() {
     assert_eq!(by_relay, 1);
     assert_eq!(by_home, 1, "his home refuses it");
 }
+
+#[test]
+#[should_panic(expected = "it waits behind the full store")]
+fn known_issue_a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts() {
+    let [control, crowded] = [10, 13].map(|absent| {
+        let mut story = with_a_filled_hall(ISLE, absent);
+        story.send_as(Class::Bulk, 600, [ANN, BOB], 300_000);
+        shown(story, 48 * HOUR_S)
+    });
+    assert_eq!(control, 1, "the control");
+    assert_eq!(crowded, 1, "it waits behind the full store");
+}

@@ -1,7 +1,7 @@
 //! Every text has a holder one step behind, who sends it on in its old place if the one ahead dies.
 
 use harbor_region::NodeId;
-use harbor_scenario::{Action, ResidentId, What};
+use harbor_scenario::{Action, ResidentId, StartDisk, What};
 use harbor_sim::Outcome;
 
 use crate::story::*;
@@ -134,4 +134,32 @@ fn shadows_outlast_a_new_plan() {
         count(&outcome, "sent_for_relay")
     });
     assert!(sent[0] + sent[1] > 0, "{sent:?}");
+}
+
+#[test]
+#[should_panic(expected = "her texts wait for a repair")]
+fn known_issue_the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back() {
+    for relay in [1, 2].map(NodeId) {
+        let mut story = two_relays();
+        story.at(22, Action::Move { resident: ANN, node: None });
+        story.at(400, Action::Kill(vec![relay]));
+        story.at(420, Action::Start { nodes: vec![relay], disk: StartDisk::Empty });
+        let passed = overtakers(&story.play(24 * HOUR_S, &["unshown=0"]));
+        assert!(passed <= 15, "her texts wait for a repair, and {passed} pass them");
+    }
+}
+
+#[test]
+#[should_panic(expected = "her texts wait behind later ones")]
+fn known_issue_the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place() {
+    let [control, passed] = [false, true].map(|dies_too| {
+        let mut story = chatter(Story::new([0, 3], &[(0, 1, WIFI)], &[&[0, 1, 2, 3]]), 2);
+        (0..60).for_each(|turn| _ = story.send(60 + 30 * turn, [CY, BOB], 1000));
+        story.at(25, Action::Kill(vec![NodeId(0)]));
+        story.go(30, ANN, 2);
+        dies_too.then(|| story.at(55, Action::Kill(vec![NodeId(1)])));
+        overtakers(&story.play(24 * HOUR_S, &["unshown=0"]))
+    });
+    assert!(control <= 2 * TEXTS as usize, "the control: {control}");
+    assert!(passed <= 2 * TEXTS as usize, "her texts wait behind later ones, and {passed} pass them");
 }

@@ -83,3 +83,11 @@ fn a_text_is_only_late_if_no_disk_with_the_roster_is_left() {
     story.send(800, [CAI, BOB], 40);
     story.play(24 * HOUR_S, &["unshown=0"]);
 }
+
+#[test]
+#[should_panic(expected = "the restored app has not read her text")]
+fn known_issue_a_restored_app_soon_reads_a_newer_contact_though_no_disk_with_the_roster_is_left() {
+    let mut story = lost_device(&[], 0);
+    story.at(450, Action::Kill(vec![NodeId(0)]));
+    reads_soon_at(story, 1);
+}

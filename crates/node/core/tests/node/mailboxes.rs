@@ -388,3 +388,9 @@ fn lie_at_a_wiped_home_and_then(
     rig.run_s(2 * 3600);
     assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");
 }
+
+#[test]
+#[should_panic(expected = "its owner never got it")]
+fn known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of() {
+    lie_at_a_wiped_home(|rig| rig.cut(0), |_| {});
+}

@@ -270,3 +270,34 @@ fn an_emergency_for_a_cut_off_shelter_is_reported_but_not_one_that_waits_for_a_p
     rig.run_s(35);
     assert_eq!([0, 1].map(|node| stuck_for(&mut rig, node)), [None, None]);
 }
+
+#[test]
+#[should_panic(expected = "no node lists it")]
+fn known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay() {
+    let is_listed = |again| {
+        let mut rig = Rig::line(&[64; 3]);
+        let (ann, bob) = (rig.resident(0), rig.resident(2));
+        rig.cut(1);
+        let emergency = rig.seal(ann, bob, Kind::Emergency, 40);
+        rig.submit(ann, &emergency, None, again);
+        rig.run_s(600);
+        [0, 1].into_iter().any(|node| stuck_for(&mut rig, node).is_some())
+    };
+    assert!(is_listed(false), "the control");
+    assert!(is_listed(true), "no node lists it");
+}
+
+#[test]
+#[should_panic(expected = "no node lists it")]
+fn known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, (bob, _)) = (rig.resident(0), rig.twins(0));
+    rig.attach(bob, 1);
+    rig.run_s(5);
+    rig.cut(0);
+    rig.run_s(20);
+    let emergency = rig.post(ann, bob, Kind::Emergency);
+    rig.run_s(600);
+    assert_eq!(rig.apps[bob].copies_of(&emergency), 0);
+    assert!(stuck_for(&mut rig, 0).is_some(), "no node lists it");
+}

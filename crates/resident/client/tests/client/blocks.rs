@@ -305,9 +305,7 @@ fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_is_labelled_and_confir
     }
 }
 
-/// Its recipient gets just what they do in the test above.
-#[test]
-fn a_text_that_only_a_slow_clock_puts_in_a_block_is_labelled_and_confirmed_at_once() {
+fn written_on_a_slow_clock_after_a_block() -> (World, harbor_client::MessageId) {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-3600, -3600);
     world.restart(A);
@@ -316,6 +314,13 @@ fn a_text_that_only_a_slow_clock_puts_in_a_block_is_labelled_and_confirmed_at_on
     set_trust(&mut world, Trust::Accepted);
     let id = world.send(A, B, "after");
     world.flush();
+    (world, id)
+}
+
+/// Its recipient gets just what they do in the test above.
+#[test]
+fn a_text_that_only_a_slow_clock_puts_in_a_block_is_labelled_and_confirmed_at_once() {
+    let (world, id) = written_on_a_slow_clock_after_a_block();
     assert!(shown(&world) == ["(after)"] && world.is_delivered(A, id));
 }
 
@@ -440,4 +445,18 @@ fn a_block_and_a_text_that_version_4_recorded_go_on() {
         world.wait(wait);
         assert_eq!(world.kept.len(), kept);
     }
+}
+
+#[test]
+#[should_panic(expected = "it is shown")]
+fn known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away() {
+    let mut world = written_in_a_block(Class::Emergency, false);
+    world.calm(3);
+    assert!(shown(&world).is_empty(), "it is shown");
+}
+
+#[test]
+#[should_panic(expected = "it is folded")]
+fn known_issue_a_slow_senders_text_from_after_a_block_is_not_folded() {
+    assert_eq!(shown(&written_on_a_slow_clock_after_a_block().0), ["after"], "it is folded");
 }

@@ -175,8 +175,7 @@ fn where_a_wrong_clock_hides_which_restore_was_later_exactly_one_steps_back() {
     assert_eq!(restored_twice(86_400, true).iter().filter(|&&is_displaced| is_displaced).count(), 1);
 }
 
-#[test]
-fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_mail() {
+fn after_a_forgotten_lifes_note() -> World {
     let mut world = World::on_devices(0);
     let copy = world.backup(A);
     world.wait(secs(100));
@@ -187,10 +186,22 @@ fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_
     world.at[A] = Some(NodeId(8));
     world.restore(A, copy, false);
     supersede(&mut world, forgotten, true);
+    world
+}
+
+#[test]
+fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_mail() {
+    let mut world = after_a_forgotten_lifes_note();
     assert!(world.history(A).contains(&Event::Displaced));
     let id = world.send(B, A, "meanwhile");
     world.send(A, B, "here");
     world.move_to(A, Some(NodeId(8)));
     world.calm(2);
     assert!(world.is_delivered(B, id) && world.screen(A, B) == ["meanwhile"]);
+}
+
+#[test]
+#[should_panic(expected = "the only device has stepped back")]
+fn known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
+    assert!(!after_a_forgotten_lifes_note().apps[A].is_displaced(), "the only device has stepped back");
 }

@@ -164,3 +164,50 @@ fn a_text_that_a_restored_recipient_had_confirmed_is_not_missing_with_a_cancelle
     assert!(world.hand(B, &next));
     is_awaited_for_its_lifetime(world);
 }
+
+#[test]
+#[should_panic(expected = "it is missing early")]
+fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
+    world.restart(A);
+    let next = after_a_loss(&mut world);
+    assert!(world.hand(B, &next));
+    world.wait(60 * HOUR);
+    assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
+}
+
+#[test]
+#[should_panic(expected = "it is still said to be on its way")]
+fn known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (6 * 3600, 5 * 3600);
+    world.restart(A);
+    let next = after_a_loss(&mut world);
+    world.wait(10 * HOUR);
+    assert!(world.hand(B, &Parcel { written: world.now, ..next }));
+    world.wait(64 * HOUR);
+    assert_ne!(world.lateness(B), Lateness::InTime, "it is still said to be on its way");
+}
+
+#[test]
+#[should_panic(expected = "it is missing early")]
+fn known_issue_a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    let [long, brief] =
+        [(Draft::DEFAULT_LIFETIME, "long", 2), (HOUR, "brief", 3)].map(|(lifetime, text, count)| {
+            world.wait(secs(60));
+            world.restore(A, backup.clone(), false);
+            world.take_air();
+            Vec::from_iter((0..count).map(|number| {
+                world.send_as(A, B, Class::Normal, &format!("{text} {number}"), lifetime);
+                world.take_air().pop().unwrap()
+            }))
+        });
+    // Only the first of the long ones is held up.
+    [&brief[2], &long[1], &brief[1], &brief[0]].into_iter().for_each(|text| assert!(world.hand(B, text)));
+    world.wait(10 * HOUR);
+    let screen = world.screen(B, A);
+    assert!(!screen.contains(&"-".into()), "it is missing early: {screen:?}");
+}

@@ -338,3 +338,19 @@ fn three_texts_that_use_numbers_again_keep_their_order_though_they_come_in_rever
     world.take_air().iter().rev().for_each(|parcel| assert!(world.hand(B, parcel)));
     assert_eq!(world.screen(B, A)[3..], ["one", "two", "three"]);
 }
+
+#[test]
+#[should_panic(expected = "she is told that it was refused")]
+fn known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused() {
+    let mut world = World::friends();
+    world.move_to(A, None);
+    let id = world.send_as(A, B, Class::Bulk, "photo", Draft::DEFAULT_LIFETIME);
+    let copy = world.backup(A);
+    world.move_to(A, Some(HOME));
+    world.flush();
+    world.refuses_bulk = true;
+    world.restore(A, copy, false);
+    world.calm(5);
+    assert_eq!(world.screen(B, A), ["photo"]);
+    assert!(!world.fate(A, id).concat().contains("Overload"), "she is told that it was refused");
+}

@@ -113,9 +113,10 @@ fn her_first_desk_gets_them_though_another_closed_them_while_it_was_off() {
 }
 
 /// A restored app's calls are sought at every desk, so each desk's gateway has both.
-#[test]
-fn a_call_that_was_closed_before_her_next_began_stays_apart_from_it() {
+/// Returns how many each desk has, where the clock of the dispatcher who closes the first is this fast.
+fn calls_after_two_closes(fast_s: u64) -> [usize; 2] {
     let (mut county, [near, _, far, ana]) = long_county();
+    county.apps[near].wall_ahead = std::time::Duration::from_secs(fast_s);
     let backup = county.back_up(ana);
     for (gateway, desk, words) in [(2, near, "Smoke"), (0, far, "Flood")] {
         county.restore(ana, backup.clone());
@@ -124,7 +125,12 @@ fn a_call_that_was_closed_before_her_next_began_stays_apart_from_it() {
         county.mark(desk, words, Mark::Closed);
         county.run_s(10);
     }
-    assert_eq!([near, far].map(|who| county.log(who).len()), [1, 1]);
+    [near, far].map(|who| county.log(who).len())
+}
+
+#[test]
+fn a_call_that_was_closed_before_her_next_began_stays_apart_from_it() {
+    assert_eq!(calls_after_two_closes(0), [1, 1]);
 }
 
 /// Leaves the hall with only what 0.4.0 kept of these taken words: a record of each by itself.
@@ -194,4 +200,24 @@ fn a_call_that_two_desks_showed_under_different_releases_is_one_call() {
         county.try_mark(maria, "help", Mark::Closed, true).unwrap();
         assert_eq!(county.standing(pat, "help"), by(Stage::Closed, "Maria"), "{mark:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the second desk lacks her first words")]
+fn known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed() {
+    let (mut county, [near, _, far, ana]) = long_county();
+    take_two_words(&mut county, ana, near);
+    county.stop(near);
+    county.forget_own_calls(ana);
+    county.go(ana, 0);
+    county.call(ana, WORDS[2]);
+    county.mark(far, WORDS[2], Mark::Taken);
+    county.sit(far, 600);
+    assert_eq!(county.thread(far, WORDS[2]), WORDS, "the second desk lacks her first words");
+}
+
+#[test]
+#[should_panic(expected = "a desk gets a call that had ended")]
+fn known_issue_a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong() {
+    assert_eq!(calls_after_two_closes(3600), [1, 1], "a desk gets a call that had ended");
 }

@@ -137,22 +137,27 @@ fn an_overdue_call_can_be_made_anew() {
 }
 
 /// Her phone died before the answer came, and every gateway has since forgotten the close.
+fn with_a_phone_in_a_drawer(forget: impl FnOnce(&mut County)) -> (County, [usize; 3]) {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    [maria, pat].into_iter().for_each(|who| county.stop(who));
+    county.call(ana, "help");
+    county.stop(ana);
+    county.start(maria);
+    county.run_s(5);
+    county.mark(maria, "help", Mark::Closed);
+    county.stop(maria);
+    (HALL..=HILL).for_each(|node| county.kill_node(node));
+    county.now += Duration::from_secs(15 * 86_400);
+    (HALL..=HILL).for_each(|node| county.start_node(node));
+    forget(&mut county);
+    county.start(pat);
+    (county, [maria, pat, ana])
+}
+
 #[test]
 fn a_phone_out_of_a_drawer_hears_that_its_call_was_closed_and_alarms_no_desk_that_knows_it() {
     for is_maria_there in [true, false] {
-        let (mut county, [maria, pat, ana]) = two_desks();
-        [maria, pat].into_iter().for_each(|who| county.stop(who));
-        county.call(ana, "help");
-        county.stop(ana);
-        county.start(maria);
-        county.run_s(5);
-        county.mark(maria, "help", Mark::Closed);
-        county.stop(maria);
-        (HALL..=HILL).for_each(|node| county.kill_node(node));
-        county.now += Duration::from_secs(15 * 86_400);
-        (HALL..=HILL).for_each(|node| county.start_node(node));
-        county.wipe_nodes();
-        county.start(pat);
+        let (mut county, [maria, pat, ana]) = with_a_phone_in_a_drawer(County::wipe_nodes);
         is_maria_there.then(|| county.start(maria));
         county.start(ana);
         county.run_s(300);
@@ -166,4 +171,32 @@ fn a_phone_out_of_a_drawer_hears_that_its_call_was_closed_and_alarms_no_desk_tha
         county.run_s(if is_maria_there { 0 } else { 1800 });
         assert_eq!(county.stage(ana, "help"), Some(Stage::Closed));
     }
+}
+
+#[test]
+#[should_panic(expected = "a closed call is new again")]
+fn known_issue_a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk() {
+    let (mut county, [_, pat, ana]) = with_a_phone_in_a_drawer(|county| county.run_s(15 * 86_400));
+    county.start(ana);
+    county.run_s(300);
+    assert!(county.queue(pat, Section::New).is_empty(), "a closed call is new again");
+}
+
+#[test]
+#[should_panic(expected = "the call has expired")]
+fn known_issue_a_call_has_the_lifetime_that_its_region_sets() {
+    let [after_two, after_four] = [2, 4].map(|days| {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.plan.region.lifetime_days = Some(14);
+        county.publish();
+        county.run_s(10);
+        [maria, pat].into_iter().for_each(|who| county.stop(who));
+        county.call(ana, "help");
+        county.run_s(days * 86_400);
+        county.start(maria);
+        county.run_s(300);
+        county.log(maria).len()
+    });
+    assert_eq!(after_two, 1, "the control");
+    assert_eq!(after_four, 1, "the call has expired");
 }

@@ -363,3 +363,19 @@ fn a_taken_call_that_was_mailed_to_its_absent_holder_still_goes_on_when_she_is_r
     county.run_s(30);
     assert_eq!(county.queue(pat, Section::New), [["help"]]);
 }
+
+#[test]
+fn a_call_goes_on_while_only_a_dispatchers_app_has_it() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.kill_node(HILL);
+    county.run_s(60);
+    county.call(ana, "help");
+    assert_eq!(county.queue(maria, Section::New), [["help"]]);
+    [HALL, QUAY].into_iter().for_each(|node| county.kill_node(node));
+    county.stop(ana);
+    county.start_node(HILL);
+    county.start(pat);
+    county.go(maria, HILL);
+    county.run_s(3600);
+    assert_eq!(county.queue(pat, Section::New), [["help"]], "no other desk has the call");
+}
