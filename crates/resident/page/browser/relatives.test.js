@@ -52,6 +52,11 @@ test("Family tells the truth", { timeout: 600_000 }, async (context) => {
     const hers = () => JSON.parse(cove.script("Cai", "family"));
     while (hers().need) await ana.page.waitForTimeout(200);
     assert.deepEqual([hers().heard.item, hers().is_safe], [{ kind: "need_ended" }, false]);
+    cove.script("Ben", "check-in", "--to", cove.script("Cai", "card"), "--supplies", "insulin");
+    cove.script("Ben", "check-in", "--to", cove.script("Cai", "card"), "--supplies", "water");
+    ben("check-in", "--to", cove.script("Cai", "card"), "--replace-need");
+    await row("Ben", "My earlier call for supplies is over").waitFor();
+    assert.equal(await row("Ben", "water").count(), 0);
   });
 
   await step("a group's details follow its list", async () => {

@@ -80,6 +80,24 @@ impl Engine {
         }))
     }
 
+    /// Call before a check-in, which will tell a restored reader that their row is up to date.
+    pub(super) fn repeat_lost_needs(&mut self, to: &Known) -> Result<(), Problem> {
+        let ids = self.store.tidings(&to.card.key)?.under_way.needs.into_iter();
+        let needs = ids.filter_map(|id| self.store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()?;
+        for (place, need) in needs.iter().enumerate() {
+            if let Some(Item::CheckIn { people, .. }) = need.item
+                && need.state == State::Delivered
+                && needs[place + 1..].iter().all(|later| later.text != need.text)
+                && self.store.may_have_lost(need)?
+            {
+                let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false };
+                let content = Content::Item { item, words: need.text.clone().unwrap_or_default() };
+                self.write(&need.contact, to, Label::random(), &content)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Those that it replaced go again, unless she has erased them. One that would now follow her later word on how she
     /// is, and so pass for the latest, goes only if it is a need that nothing has ended.
     pub(super) fn cancel_check_in(&mut self, contact: &str, label: Label) -> Result<(), Problem> {

@@ -22,6 +22,9 @@ impl Engine {
     ) -> Result<Option<Message>, Problem> {
         if self.store.message_labelled(label)?.is_none() {
             let known = self.known(contact)?;
+            if let Content::Item { item: Item::CheckIn { replaces_need: false, .. }, .. } = content {
+                self.repeat_lost_needs(&known)?;
+            }
             match party::of(&known.card.key) {
                 Party::Dispatch => self.add_to_call(label, content)?,
                 Party::Caller => self.reply(&known, label, content)?,
@@ -32,7 +35,7 @@ impl Engine {
         Ok(self.store.message_labelled(label)?)
     }
 
-    fn write(
+    pub(super) fn write(
         &mut self,
         contact: &str,
         known: &Known,

@@ -66,6 +66,13 @@ impl Store {
         Ok(!self.contacts_where(&format!("key = ? AND {IS_RELATIVE}"), [hex::encode(key.0)])?.is_empty())
     }
 
+    /// Whether their app was restored after this line of ours, and ours was not. Ours may have ended a need since its backup.
+    pub fn may_have_lost(&self, line: &Message) -> rusqlite::Result<bool> {
+        let sql = "SELECT 1 FROM message, profile WHERE contact = ? AND state = 'restored' AND id > ?
+            AND coalesce(restored_at_ms, 0) < ?";
+        Ok(self.value::<bool>(sql, (&line.contact, line.id, line.at_ms))?.is_some())
+    }
+
     /// The resident's check-ins and emergencies to someone that are replaced or have not failed, the latest first.
     pub fn own_tidings(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {
         let clause = "contact = ? AND (item IS NOT NULL OR is_emergency)

@@ -170,3 +170,20 @@ fn contacts_groups_and_needs_of_version_7_open_whole() {
         ["cai", "Hello", "accepted"]
     );
 }
+
+#[test]
+fn his_next_check_in_repeats_a_need_that_her_restore_lost_but_none_from_his_own_backup() {
+    let mut street = relatives();
+    street.say(BEN, "Ana", "Hello");
+    let hers = street.back_up(ANA);
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    let his = street.back_up(BEN);
+    for (who, backup, standing) in [(ANA, hers, json!(["insulin"])), (BEN, his, json!([]))] {
+        street.restore(who, backup);
+        street.start(who);
+        street.run_s(30);
+        (0..2).for_each(|_| _ = street.send_item(BEN, "Ana", SAFE, ""));
+        assert_eq!(needs(&mut street), standing);
+        street.send_item(BEN, "Ana", NO_NEED, "");
+    }
+}

@@ -1,6 +1,6 @@
 //! A group's words reach those whom their writer meant, whatever a member does.
 
-use harbor_engine::api::{Command, Content, Conversation, Message, State, Trust};
+use harbor_engine::api::{Base64, Command, Content, Conversation, Label, Message, State, Trust};
 
 use crate::county::{County, HALL, HILL, QUAY};
 use crate::street::{ANA, BEN, CAI, EVE, street};
@@ -214,4 +214,13 @@ fn a_members_changes_hold_though_his_leaving_overtakes_them() {
     let Conversation { name, group, .. } = street.look_at(ANA, &key);
     let names = Vec::from_iter(group.unwrap().members.into_iter().map(|it| it.name));
     assert_eq!((&*name, names), ("carers", vec!["Ana".into(), "Cai".into()]));
+}
+
+#[test]
+#[should_panic(expected = "too long for a group")]
+fn known_issue_the_largest_file_can_go_to_a_group() {
+    let (mut street, key) = family();
+    let bytes = (0..1 << 20).flat_map(|_| Label::random().0.to_le_bytes()).skip("video".len() + 5).collect();
+    street.leave(ANA);
+    street.try_send(ANA, &key, Content::File { name: "video".into(), bytes: Base64(bytes) }).unwrap();
 }

@@ -68,16 +68,19 @@ fn only_what_ben_sends_changes_how_he_is() {
         let group = street.make_group(ANA, "family", &["Ben"]);
         let (mut needs, mut is_safe, mut is_in_danger, mut is_old, mut erased) =
             (0, false, false, false, Vec::new());
+        let (mut standing, mut to_repeat) = (Vec::<String>::new(), Vec::new());
         for step in 0..60 {
             let (words, item) =
                 (format!("word {step}."), [SAFE, NEED, NO_NEED, Item::Ask, Item::NeedEnded][roll(5)].clone());
             match roll(10) {
                 0..3 => {
-                    needs = if [NO_NEED, Item::NeedEnded].contains(&item) {
-                        0
-                    } else {
-                        needs + usize::from(item == NEED)
-                    };
+                    if [NO_NEED, Item::NeedEnded].contains(&item) {
+                        (needs, standing, to_repeat) = (0, Vec::new(), Vec::new());
+                    } else if item != Item::Ask {
+                        erased.retain(|words| !to_repeat.contains(words));
+                        needs += std::mem::take(&mut to_repeat).len() + usize::from(item == NEED);
+                        standing.extend((item == NEED).then(|| words.clone()));
+                    }
                     is_safe = [SAFE, NO_NEED].contains(&item);
                     (is_in_danger, is_old) = (is_in_danger && !is_safe, is_old && !is_safe && item != NEED);
                     street.send_item(BEN, "Ana", item, &words);
@@ -95,12 +98,12 @@ fn only_what_ben_sends_changes_how_he_is() {
                         .unwrap();
                 }
                 4 | 5 => _ = street.send_item(ANA, "Ben", item, &words),
-                6 => {
+                6 if step % 4 == 0 => {
                     let backup = street.back_up(ANA);
                     street.restore(ANA, backup);
                     street.start(ANA);
                     street.run_s(30);
-                    (is_safe, is_old) = (false, true);
+                    (is_safe, is_old, to_repeat) = (false, true, standing.clone());
                 }
                 way => {
                     let (before, contact) = (state_of_ben(&mut street), ["Ben", &group][roll(2)]);

@@ -73,8 +73,9 @@ function row(relative, dialog) {
     dialog.close();
     openChat(conversation.key);
   };
-  // A check-in that is not a need says "I'm safe", and an emergency that is given is later than that.
-  const words = latestFirst([...relative.needs, emergency ?? check_in, heard]);
+  // A need is shown only while it stands, and an emergency that is given is later than any "I'm safe".
+  const safe = check_in?.item?.kind === "check_in" && !check_in.item.needs_supplies ? check_in : null;
+  const words = latestFirst([...relative.needs, emergency ?? safe, heard]);
   const ours = latestFirst([...relative.our_needs.filter((it) => it.state !== "cancelled"), our_check_in]);
   const mayAsk = conversation.consent !== "forbidden" && (is_worth_asking || !asked);
   const item = el(
