@@ -56,12 +56,32 @@ pub struct Source {
     pub references: Vec<[u8; 6]>,
     /// Unix time.
     pub sent_s: u32,
-    /// Digests of its areas' names, of their shapes, and of its texts.
+    /// Digests of its areas' names, of their shapes, and of its texts. A Cancel has none of its texts.
     pub places: Option<[u8; 8]>,
     pub shapes: Option<[u8; 8]>,
     pub texts: Option<[u8; 8]>,
     /// How many of its blocks had yet to take effect.
     pub early_blocks: u8,
+}
+
+impl Source {
+    /// For a version that an alerter has made with no file. It names its own message twice, as no file does.
+    pub fn amended(mut self) -> Self {
+        if !self.is_amended() {
+            self.references.extend([self.name; 2]);
+        }
+        self
+    }
+
+    fn is_amended(&self) -> bool {
+        self.references.ends_with(&[self.name; 2])
+    }
+
+    /// Whether `other` stands for nothing but an earlier file. A reference counts before a date, which may be wrong.
+    pub(crate) fn outdates(&self, other: &Self) -> bool {
+        let refers = |from: &Self, to: &Self| from.name != to.name && from.references.contains(&to.name);
+        !other.is_amended() && !refers(other, self) && (refers(self, other) || self.sent_s > other.sent_s)
+    }
 }
 
 /// For some whom a thread no longer warns, the warning has not ended, but goes on in another line.

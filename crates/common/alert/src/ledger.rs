@@ -34,13 +34,6 @@ impl Line {
     }
 }
 
-impl Signed {
-    /// It is a later version of the same line.
-    pub fn replaces(&self, other: &Self) -> bool {
-        self.line == other.line && rank(self) > rank(other)
-    }
-}
-
 /// `T` is whatever its owner notes beside each alert.
 #[derive(Clone, Debug)]
 pub struct Ledger<T>(Vec<(Signed, T)>);
@@ -64,6 +57,19 @@ impl<T> Ledger<T> {
             true => rank(rival) < rank(alert),
             false => worth(rival) < worth(alert),
         })
+    }
+
+    /// Whether `new` is a later version of the line of `old`. Either may be outside the ledger.
+    ///
+    /// Alerters who are cut off from each other may open an incident's files in any order. So a version yields to all others,
+    /// whenever it was signed, if one that `counts` carries a later file.
+    pub fn replaces(&self, new: &Signed, old: &Signed, counts: impl Fn(&Signed) -> bool) -> bool {
+        let is_outdated = |version: &Signed| {
+            let Some(own) = version.alert().extras.source else { return false };
+            let all = self.iter().map(|(it, _)| it).chain([new, old]).filter(|it| it.line == new.line && counts(it));
+            all.filter_map(|it| it.alert().extras.source).any(|it| it.outdates(&own))
+        };
+        new.line == old.line && new.id != old.id && (!is_outdated(new), rank(new)) > (!is_outdated(old), rank(old))
     }
 
     /// Takes an alert that it [admits](Self::admits), and returns the one that this displaces.

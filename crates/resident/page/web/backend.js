@@ -32,7 +32,7 @@ const DRAIN_MS = 20;
 /** The network that the resident is visiting on screen, or "" for their own. */
 export let viewed = fromTab(VIEWED, "");
 let tellStatus = () => {};
-/** @type {(network: string, contact: string) => unknown} */
+/** @type {(network: string, contact: string) => void} */
 let tellMoved = () => {};
 
 /** @param {typeof tellMoved} listener Told when the app has made a call in another network than it was written in. */

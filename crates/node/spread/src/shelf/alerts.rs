@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Ledger, Signed};
+use harbor_alert::{Ledger, Line, Signed};
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
@@ -33,6 +33,8 @@ pub struct Held {
     pub airs_at: Instant,
     /// How far this node's wall clock was ahead of the alert's date and age, when that age was last whole.
     lead_s: Option<u32>,
+    /// Another key's version holds. This one is kept for that key's revocation, but would sound if it spread first.
+    is_replaced: bool,
 }
 
 /// The least that an alert's age can be, and the most if there is any telling.
@@ -67,28 +69,40 @@ fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
 
 pub struct Alerts {
     ledger: Ledger<Held>,
-    /// The plan's alerters, each with how much of its two allowances was in use at some time.
+    /// The keys whose alerts hold, each with how much of its two allowances was in use at some time.
     keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
+    /// Those of them that may issue more.
+    listed: Vec<ResidentKey>,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
 }
 
 impl Alerts {
     pub fn new(plan: &Plan) -> Self {
-        let mut alerts = Self { ledger: Ledger::default(), keys: BTreeMap::new(), saved_at: Instant::ZERO };
+        let mut alerts = Self { ledger: Ledger::default(), keys: BTreeMap::new(), listed: Vec::new(), saved_at: Instant::ZERO };
         alerts.follow(plan, &mut VecDeque::new());
         alerts
     }
 
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
-        let keys = plan.region.alerters.iter().map(|alerter| ResidentKey(alerter.key));
+        self.listed = plan.region.alerters.iter().map(|alerter| ResidentKey(alerter.key)).collect();
+        let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
         self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
+        revoked.iter().for_each(|(alert, _)| self.review(alert.line));
+    }
+
+    fn review(&mut self, line: Line) {
+        let versions = || self.ledger.iter().map(|(it, _)| it).filter(|it| it.line == line);
+        let head = versions().find(|old| !versions().any(|new| self.ledger.replaces(new, old, |_| true))).map(|it| it.id);
+        for (alert, held) in self.ledger.iter_mut().filter(|(it, _)| it.line == line) {
+            held.is_replaced = Some(alert.id) != head;
+        }
     }
 
     pub fn lists(&self, alerter: &ResidentKey) -> bool {
-        self.keys.contains_key(alerter)
+        self.listed.contains(alerter)
     }
 
     pub fn open(&self, bytes: Bytes) -> Result<Signed, Rejection> {
@@ -111,14 +125,19 @@ impl Alerts {
         self.ledger.iter().find(|(alert, _)| alert.id == id).map(|(_, held)| held)
     }
 
+    /// Those that other nodes should have.
     pub fn live(&self, now: Instant) -> impl Iterator<Item = &Held> {
+        self.unexpired(now).filter(|held| !held.is_replaced)
+    }
+
+    fn unexpired(&self, now: Instant) -> impl Iterator<Item = &Held> {
         self.ledger.iter().map(|(_, held)| held).filter(move |held| now < held.expires_at)
     }
 
     /// With their ages. Those that another key has replaced come last, so that they sound in no app.
     pub fn live_signed(&self, now: Instant, clocks: &Clocks) -> impl Iterator<Item = (&Signed, Ages)> {
         let mut live = Vec::from_iter(self.ledger.iter().filter(|(_, held)| now < held.expires_at));
-        live.sort_by_cached_key(|(alert, _)| self.ledger.iter().any(|(other, _)| other.replaces(alert)));
+        live.sort_by_key(|(_, held)| held.is_replaced);
         live.into_iter().map(move |(alert, held)| (alert, held.ages(now, alert, clocks)))
     }
 
@@ -153,7 +172,9 @@ impl Alerts {
             self.saved_at = now;
         }
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
-        let displaced = self.ledger.insert(alert, Held { bulletin, expires_at, airs_at: now, lead_s });
+        let (line, held) = (alert.line, Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false });
+        let displaced = self.ledger.insert(alert, held);
+        self.review(line);
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));
         Ok(())
     }
@@ -184,12 +205,12 @@ impl Alerts {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.live(self.saved_at).next().map(|_| self.saved_at + SAVE_EVERY)
+        self.unexpired(self.saved_at).next().map(|_| self.saved_at + SAVE_EVERY)
     }
 
     pub fn drive(&mut self, now: Instant, changes: &mut VecDeque<Change>) {
         if self.deadline().is_some_and(|at| at <= now) {
-            self.live(self.saved_at).for_each(|held| self.save(now, held.bulletin.id, changes));
+            self.unexpired(self.saved_at).for_each(|held| self.save(now, held.bulletin.id, changes));
             self.saved_at = now;
         }
     }

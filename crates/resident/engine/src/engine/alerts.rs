@@ -55,7 +55,12 @@ impl Engine {
         let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
         match repeated {
             Some(id) => Ok(self.alert_with(id)),
-            None => self.sign_new_alert(thread, warning, Extras::default(), None),
+            None => {
+                for twin in thread.map(|thread| client.twins_of(now, thread)).unwrap_or_default() {
+                    self.sign_new_alert(Some(twin), warning.clone(), Extras::default(), None)?;
+                }
+                self.sign_new_alert(thread, warning, Extras::default(), None)
+            }
         }
     }
 
@@ -86,7 +91,16 @@ impl Engine {
 
     /// The newest first. While the disk has failed, they are the last that were known.
     pub(super) fn alerts(&self) -> Vec<Alert> {
-        self.describe_alerts(self.client.iter().flat_map(|client| client.alerts(self.now)))
+        // An alerter sees each line as it stands, under the number that it was issued with.
+        let (mut shown, is_reader) = (Vec::<KnownAlert>::new(), !self.client.as_ref().is_some_and(|it| it.is_alerter()));
+        for alert in self.client.iter().flat_map(|client| client.alerts(self.now)) {
+            match shown.iter_mut().find(|it| is_reader && it.is_twin_of(&alert)) {
+                Some(twin) if alert.is_read => (twin.is_read, twin.is_news) = (true, false),
+                Some(_) => {}
+                None => shown.push(alert),
+            }
+        }
+        self.describe_alerts(shown.into_iter())
     }
 
     pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {
@@ -120,7 +134,7 @@ impl Engine {
                 wall_s < u64::from(expires_s) + LISTED_S || age.as_secs() < REPEAT_S.max(lifetime_s.into());
             (is_recent || standing.is_in_force()).then_some(())?;
             let signer =
-                region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
+                region.plan.alert_signers().find(|alerter| alerter.key == signed.thread.key.0);
             let nodes =
                 region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
             Some(Alert {

@@ -201,3 +201,110 @@ fn a_node_that_has_lost_its_disk_is_given_what_a_colleague_has_made_of_an_alert(
         assert_eq!(warnings(ana), BTreeSet::from_iter(words));
     }
 }
+
+/// Neither alerter hears of the other's, or runs again.
+#[test]
+fn the_later_of_two_files_holds_whoever_signed_last_across_a_cut() {
+    let kinds = [("Update", &[("Be ready", COAST)][..]), ("Update", &[("Leave now", COAST)]), ("Cancel", &[])];
+    for ([earlier, later], is_reversed) in [[0, 1], [0, 2], [2, 1]].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut apps = office();
+        assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
+        spread(&mut apps);
+        let [maria, dev, ana] = &mut apps;
+        assert!(issue(maria, (kinds[later].0, 9), 1, kinds[later].1));
+        // Each of these dates his next version later.
+        (2..5).for_each(|number| assert!(issue(dev, ("Update", number), number - 1, &[("Flood", COAST)])));
+        assert!(issue(dev, (kinds[earlier].0, 5), 4, kinds[earlier].1));
+        let mut alerts = Vec::from_iter(maria.issued().into_iter().chain(dev.issued()));
+        if is_reversed {
+            alerts.reverse();
+        }
+        hear(ana, &alerts);
+        assert_eq!(warnings(ana), kinds[later].1.iter().map(|it| it.0).collect());
+
+        // What either then does with no file holds over both.
+        hear(dev, &alerts);
+        let thread = dev.engine.status().alerts[0].thread;
+        dev.ask(Command::CancelAlert { thread }).unwrap();
+        hear(ana, &dev.issued());
+        assert!(warnings(ana).is_empty());
+    }
+}
+
+#[test]
+fn a_colleague_issues_no_file_that_a_cancellation_has_ended() {
+    for cleared in [&[][..], &[("Clear", COAST)]] {
+        let mut apps = office();
+        assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
+        assert!(issue(&mut apps[0], ("Cancel", 3), 1, cleared));
+        spread(&mut apps);
+        issue(&mut apps[1], ("Update", 2), 1, &[("Leave now", COAST)]);
+        issue(&mut apps[1], ("Alert", 1), 0, &[("Flood", COAST)]);
+        spread(&mut apps);
+        assert!(warnings(&apps[2]).is_empty(), "{cleared:?}");
+    }
+}
+
+#[test]
+fn a_file_that_two_alerters_open_at_once_is_one_alert() {
+    for who in [0, 1] {
+        let mut apps = office();
+        (0..2).for_each(|who| assert!(issue(&mut apps[who], ("Alert", 1), 0, &[("Leave", COAST)])));
+        let thread = apps[who].engine.status().alerts[0].thread;
+        spread(&mut apps);
+        assert_eq!(apps[2].news(), [(AlertState::Current, "Leave")]);
+        write(&mut apps[who], Some(thread), "Stay").unwrap();
+        spread(&mut apps);
+        assert_eq!(apps[2].news(), [(AlertState::Current, "Stay")]);
+        apps[who].ask(Command::CancelAlert { thread }).unwrap();
+        spread(&mut apps);
+        assert_eq!(apps[2].news(), [(AlertState::Cancelled, "Stay")]);
+    }
+}
+
+#[test]
+fn what_an_alerter_has_signed_holds_when_they_leave_the_list_and_until_they_are_revoked() {
+    let mut apps = office();
+    let thread = write(&mut apps[0], None, "Leave").unwrap();
+    let mut alerts = apps[0].issued();
+    hear(&mut apps[1], &alerts);
+    apps[1].ask(Command::CancelAlert { thread }).unwrap();
+    write(&mut apps[1], None, "Boil water").unwrap();
+    alerts.extend(apps[1].issued());
+    let [.., mut ana] = apps;
+    hear(&mut ana, &alerts);
+    for (is_revoked, words) in [(false, "Boil water"), (false, "Boil water"), (true, "Leave")] {
+        let mut plan = ana.plan.clone();
+        plan.region.alerters.truncate(1);
+        plan.serial += 1;
+        if is_revoked {
+            plan.retire(harbor_region::Role::Alerter, &ana.plan.alert_signers().last().unwrap().key);
+        }
+        plan.follow([&ana.plan]);
+        ana.take(&plan);
+        let mut ben = App::new(&plan, 0);
+        ben.attach(WALL);
+        hear(&mut ben, &alerts);
+        assert_eq!([warnings(&ana), warnings(&ben)], [[words].into(), [words].into()]);
+    }
+}
+
+#[test]
+fn an_alert_that_was_read_as_the_end_of_a_warning_is_news_where_it_has_moved() {
+    let mut apps = office();
+    for node in ["south", "north"] {
+        let thread = apps[0].engine.status().alerts.first().map(|it| it.thread);
+        let wordings = vec![Wording { language: "en".into(), text: format!("Leave the {node}") }];
+        let area = vec![Shape::Near { node: node.into(), km: 0.0 }];
+        let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area };
+        apps[0].ask(Command::IssueAlert { draft }).unwrap();
+        spread(&mut apps);
+    }
+    let [.., ana] = &mut apps;
+    assert_eq!(ana.news(), [(AlertState::Cancelled, "Leave the south")]);
+    ana.ask(Command::MarkAlertRead { id: ana.engine.status().alerts[0].id.clone() }).unwrap();
+    ana.engine = Engine::open(Database::open(&ana.database.0).unwrap(), NOW).unwrap();
+    ana.home = NodeId(1);
+    ana.attach(WALL);
+    assert_eq!(ana.news(), [(AlertState::Current, "Leave the north")]);
+}

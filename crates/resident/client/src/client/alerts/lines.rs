@@ -1,26 +1,52 @@
 //! Which version of an alert holds, when several alerters have signed one.
 
 use harbor_alert::{Line, Signed};
+use harbor_bundle::Instant;
 
-use super::Note;
+use super::{KnownAlert, Note};
 use crate::Storage;
 use crate::client::Client;
 
+impl KnownAlert {
+    /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        let file = |it: &Self| it.signed.alert().extras.source.map(|it| (it.name, it.sent_s));
+        let warnings = self.last_warning.as_ref().zip(other.last_warning.as_ref());
+        self.standing == other.standing
+            && warnings.is_some_and(|(a, b)| (&a.wordings, &a.area, a.is_test) == (&b.wordings, &b.area, b.is_test))
+            && file(self).is_some_and(|own| Some(own) == file(other))
+    }
+}
+
 impl<S: Storage> Client<S> {
-    pub(super) fn is_listed(&self, signed: &Signed) -> bool {
-        self.alerts.keys().any(|key| key == signed.thread.key)
+    /// Only a revocation voids what a key has signed.
+    pub(super) fn is_valid(&self, signed: &Signed) -> bool {
+        self.alerts.signers().any(|key| key == signed.thread.key)
     }
 
-    /// A revoked key replaces nothing that a listed one has signed.
+    pub(super) fn replaces(&self, new: &Signed, old: &Signed) -> bool {
+        self.alerts.ledger.replaces(new, old, |it| self.is_valid(it))
+    }
+
+    /// A revoked key replaces nothing that a valid one has signed.
     pub(super) fn is_replaced(&self, signed: &Signed) -> bool {
-        let mut later = self.alerts.ledger.iter().filter(|(other, _)| other.replaces(signed));
-        later.any(|(other, _)| self.is_listed(other) || !self.is_listed(signed))
+        let mut later = self.alerts.ledger.iter().filter(|(other, _)| self.replaces(other, signed));
+        later.any(|(other, _)| self.is_valid(other) || !self.is_valid(signed))
     }
 
     /// The version that holds.
     pub(super) fn head(&self, line: Line) -> Option<&(Signed, Note)> {
         let versions = self.alerts.ledger.iter().filter(|(it, _)| it.line == line && !self.is_replaced(it));
-        versions.max_by_key(|(signed, _)| self.is_listed(signed))
+        versions.max_by_key(|(signed, _)| self.is_valid(signed))
+    }
+
+    /// The numbers of the lines that say the same as this one, and so are revised with it.
+    pub fn twins_of(&self, now: Instant, begun_s: u32) -> Vec<u32> {
+        let is_meant = |it: &KnownAlert| self.line_begun_at(it.signed.line.begun_s) == Some(it.signed.line);
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.alerts(now).filter(is_meant).partition(|it| it.signed.line.begun_s == begun_s);
+        let twins = others.iter().filter(|it| it.standing.is_in_force() && own.iter().any(|own| own.is_twin_of(it)));
+        twins.map(|it| it.signed.line.begun_s).collect()
     }
 
     /// A line's number is the second in which it began, so the plan's alerters take the seconds in turn.

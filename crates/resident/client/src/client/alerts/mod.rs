@@ -53,11 +53,14 @@ struct Note {
     #[serde(skip)]
     term: Option<Term>,
     /// It is this app's own, and was dated this much later than its clock read, so as to follow an earlier version.
-    /// This, `term` and `hearing` end the record, unless an earlier release wrote it.
+    /// `term` and all that follows it end the record, unless an earlier release wrote it.
     #[serde(skip)]
     moved_s: u32,
     #[serde(skip)]
     hearing: Hearing,
+    /// What was read is that it ended this resident's warning, and not what it says to others.
+    #[serde(skip)]
+    is_read_as_end: bool,
 }
 
 impl Note {
@@ -92,7 +95,7 @@ pub enum AlertStanding {
     Expired,
     /// Also for a resident whom an update has left out of its area.
     Cancelled,
-    /// The plan no longer names its key.
+    /// Its key has been revoked.
     Withdrawn,
 }
 
@@ -122,12 +125,16 @@ impl Alerts {
     fn keys(&self) -> impl Iterator<Item = ResidentKey> {
         self.plan.iter().flat_map(|plan| &plan.region.alerters).map(|alerter| ResidentKey(alerter.key))
     }
+
+    fn signers(&self) -> impl Iterator<Item = ResidentKey> {
+        self.plan.iter().flat_map(|plan| plan.alert_signers()).map(|alerter| ResidentKey(alerter.key))
+    }
 }
 
 impl<S: Storage> Client<S> {
     /// Give it the plan after each start, and each new one. No alert is believed without it.
     pub fn set_alerters(&mut self, now: Instant, plan: Arc<Plan>) {
-        let before = Vec::from_iter(self.alerts(now).filter(|alert| self.is_listed(&alert.signed)));
+        let before = Vec::from_iter(self.alerts(now).filter(|alert| self.is_valid(&alert.signed)));
         let old = self.alerts.plan.replace(Arc::clone(&plan));
         // This plan, or one that the app has missed, may have had nodes drop its alerts for a while.
         if old.as_ref().is_some_and(|old| old.serial != plan.serial) {
@@ -138,7 +145,7 @@ impl<S: Storage> Client<S> {
         }
         // Whoever has read a thief's alert must hear that it was one.
         for KnownAlert { signed, standing, .. } in before {
-            if !self.is_listed(&signed) {
+            if !self.is_valid(&signed) {
                 // What it had replaced holds again.
                 let head =
                     self.head(signed.line).filter(|(it, note)| self.standing(now, it, note).is_in_force());
@@ -159,14 +166,15 @@ impl<S: Storage> Client<S> {
         let is_void = |signed: &Signed| {
             let is_undone = || self.head(signed.line).is_some_and(|(head, _)| head.id != signed.id);
             self.is_replaced(signed)
-                || !self.is_listed(signed) && signed.alert().warning.is_none() && is_undone()
+                || !self.is_valid(signed) && signed.alert().warning.is_none() && is_undone()
         };
         let latest = self.alerts.ledger.iter().filter(move |(signed, _)| !is_void(signed));
         latest.map(move |(signed, note)| self.describe_alert(now, signed, note))
     }
 
     pub fn mark_alert_read(&mut self, id: BulletinId) {
-        self.edit_alert(id, |note| note.is_read = true);
+        let is_end = self.alerts.ledger.iter().any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
+        self.edit_alert(id, |note| (note.is_read, note.is_read_as_end) = (true, is_end));
     }
 
     pub(super) fn handle_bulletin(&mut self, now: Instant, bulletin: Bulletin) {
@@ -190,13 +198,14 @@ impl<S: Storage> Client<S> {
             }
             return;
         }
-        let opened = Signed::open(bytes, self.alerts.keys()).ok();
+        let opened = Signed::open(bytes, self.alerts.signers()).ok();
         let Some(signed) = opened.filter(|signed| self.alerts.ledger.admits(signed)) else { return };
         let note = self.note_at_age(now, age);
         let mut note =
             oldest.and_then(|oldest| self.no_older_than(now, &signed, &note, oldest)).unwrap_or(note);
         if let Some(first) = self.first_signing(&signed).filter(|first| !first.hearing.is_untold) {
             (note.is_read, note.hearing.is_untold) = (first.is_read, false);
+            note.is_read_as_end = first.is_read_as_end;
         }
         note.hearing.is_untold &= signed.alert().warning.is_some();
         let id = signed.id;
@@ -237,17 +246,19 @@ impl<S: Storage> Client<S> {
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
-        let head = self.head(signed.line).filter(|(head, _)| signed.replaces(head));
+        let head = self.head(signed.line).filter(|(head, _)| self.replaces(&signed, head));
         if let Some((earlier, earlier_note)) = head.or(self.alerts.ledger.get(signed.thread)) {
             let had = self.describe_alert(now, earlier, earlier_note);
             let was_told = had.is_here && had.standing != AlertStanding::Expired;
             note.ended =
                 had.last_warning.filter(|_| was_told || signed.alert().warning.is_none()).map(Box::new);
             // Whoever has read that it is over for them needs no word of what is then said to others.
+            let was_read = note.is_read;
             let is_over = self.describe_alert(now, &signed, &note).standing == AlertStanding::Cancelled;
             note.is_read |= is_over && had.standing == AlertStanding::Cancelled && had.is_read;
             // Nor is it news that a warning stays as it is until its sequel comes.
             note.is_read |= had.is_read && self.sequel_for_me(&signed, &note).is_some();
+            note.is_read_as_end |= note.is_read && !was_read;
         }
         self.alerts.unwritten.add(signed.id);
         if let Some((displaced, _)) = self.alerts.ledger.insert(signed, note) {
@@ -294,6 +305,8 @@ impl<S: Storage> Client<S> {
         }
         let is_here = last_warning.as_ref().is_some_and(|it| self.is_in(&it.area));
         let was_here = note.ended.as_ref().is_some_and(|it| self.is_alerter() && self.is_in(&it.area));
+        let has_new_words = || signed.alert().warning.is_some_and(|warning| self.is_in(&warning.area));
+        let is_read = note.is_read && !(note.is_read_as_end && standing.is_in_force() && has_new_words());
         KnownAlert {
             signed: signed.clone(),
             standing,
@@ -301,9 +314,9 @@ impl<S: Storage> Client<S> {
             age: now - note.heard,
             is_here,
             is_news: (is_here || was_here)
-                && !note.is_read
+                && !is_read
                 && (standing != AlertStanding::Expired || note.ended.is_some()),
-            is_read: note.is_read,
+            is_read,
             is_unsaved: note.is_unsaved,
         }
     }
@@ -318,7 +331,7 @@ impl<S: Storage> Client<S> {
         let alert = signed.alert();
         let expires = unix(alert.start_s()) + seconds(lifetime_s);
         match self.alerts.gateway_time(now).or(self.true_time(now)) {
-            _ if !self.is_listed(signed) => AlertStanding::Withdrawn,
+            _ if !self.is_valid(signed) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
             // A gateway that is behind has probably lost power. One that is this far ahead bears nothing out.

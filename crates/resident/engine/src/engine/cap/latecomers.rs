@@ -1,5 +1,7 @@
 //! Applying a file to an alert that comes after it was opened, as from another device or from across a partition.
 
+use harbor_alert::Source;
+
 use super::history::{Incident, Record};
 use super::sources::{self, Carrier};
 use super::steps::{Standing, Steps};
@@ -16,11 +18,11 @@ impl Engine {
         let (in_force, mut read) =
             (self.standing_among(&alerts)?, memos::load(&self.store, times.now_s, &alerts)?);
         for carrier in self.carriers(self.viewer()?.1) {
-            let Some((place, steps)) = steps_for(times.passed_s, &carrier, &read, &in_force) else {
+            let Some((place, steps, source)) = steps_for(times.passed_s, &carrier, &read, &in_force) else {
                 continue;
             };
             // Any other refusal is one that the alerter hears on opening the file again.
-            if let Err(problem) = self.sign_steps(&steps, &carrier.source, times, None)
+            if let Err(problem) = self.sign_steps(&steps, &source, times, None)
                 && problem.cause == Cause::Storage
             {
                 return Err(problem);
@@ -42,7 +44,7 @@ fn steps_for(
     carrier: &Carrier,
     read: &[Record],
     in_force: &[Standing],
-) -> Option<(usize, Steps)> {
+) -> Option<(usize, Steps, Source)> {
     let standing = in_force.iter().find(|it| it.alert.thread == carrier.version.0)?;
     let mut known = read.to_vec();
     sources::recall(&mut known, &Record::default(), vec![carrier.clone()]);
@@ -56,5 +58,5 @@ fn steps_for(
     steps.carrying = in_force.iter().filter(carries_it).cloned().collect();
     // If the older file has taken the later one's own thread, ending that would leave no warning at all.
     let is_due = !steps.is_empty() && !carries_it(&standing);
-    read.iter().position(|it| is_due && it.name == message.name).map(|place| (place, steps))
+    read.iter().position(|it| is_due && it.name == message.name).map(|place| (place, steps, sources::of(message, &known)))
 }

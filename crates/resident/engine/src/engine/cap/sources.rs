@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use harbor_alert::Source;
 use harbor_cap::Name;
 
+use super::cover;
 use super::history::{Nodes, Record};
 use crate::api::Alert;
 
@@ -55,9 +56,20 @@ pub fn of(record: &Record, known: &[Record]) -> Source {
         sent_s: record.name.sent_s.and_then(|sent_s| sent_s.try_into().ok()).unwrap_or(0),
         places: record.places,
         shapes: record.shapes,
-        texts: record.texts,
+        texts: record.texts.filter(|_| !record.is_cancellation),
         early_blocks: record.early_blocks.try_into().unwrap_or(u8::MAX),
     }
+}
+
+/// What a thread's cancellation carries in place of `ended`. Colleagues learn of a Cancel from this alone, and of an
+/// Update from its own alerts.
+pub fn of_cancellation(source: &Source, ended: Option<Source>) -> Option<Source> {
+    let mut references = Vec::new();
+    let earlier = ended.iter().flat_map(|it| &it.references);
+    for name in ended.iter().map(|it| &it.name).chain(&source.references).chain(earlier) {
+        references.extend(Some(*name).filter(|it| !references.contains(it)));
+    }
+    source.texts.is_none().then(|| Source { references, ..source.clone() })
 }
 
 pub fn is_of(source: &Source, message: &Record) -> bool {
@@ -109,6 +121,7 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
                 name,
                 is_recalled: true,
                 is_test,
+                is_cancellation: source.texts.is_none(),
                 early_blocks: source.early_blocks.into(),
                 places: source.places,
                 shapes: source.shapes,
@@ -121,6 +134,16 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
             let names = source.references.iter().map(|it| Name { id: id(it), sent_s: None });
             let lacking = names.filter(|name| record.references.iter().all(|it| it.id != name.id));
             record.references.extend(Vec::from_iter(lacking));
+        }
+        if record.is_cancellation && place >= remembered && source.shapes.is_some() {
+            // Its outline is known only to hold what it has ended.
+            let ended = record.nodes.get_or_insert_default();
+            ended.extend(&nodes);
+            record.cover = Some(ended.iter().map(|&node| (node, cover::all_cells().collect())).collect());
+        }
+        // It may have more to end, so it never counts as issued.
+        if record.is_cancellation {
+            continue;
         }
         if place >= remembered {
             record.nodes.get_or_insert_default().extend(nodes);
