@@ -66,10 +66,16 @@ impl<T> Ledger<T> {
     pub fn replaces(&self, new: &Signed, old: &Signed, counts: impl Fn(&Signed) -> bool) -> bool {
         let is_outdated = |version: &Signed| {
             let Some(own) = version.alert().extras.source else { return false };
-            let all = self.iter().map(|(it, _)| it).chain([new, old]).filter(|it| it.line == new.line && counts(it));
+            let all = self
+                .iter()
+                .map(|(it, _)| it)
+                .chain([new, old])
+                .filter(|it| it.line == new.line && counts(it));
             all.filter_map(|it| it.alert().extras.source).any(|it| it.outdates(&own))
         };
-        new.line == old.line && new.id != old.id && (!is_outdated(new), rank(new)) > (!is_outdated(old), rank(old))
+        new.line == old.line
+            && new.id != old.id
+            && (!is_outdated(new), rank(new)) > (!is_outdated(old), rank(old))
     }
 
     /// Takes an alert that it [admits](Self::admits), and returns the one that this displaces.

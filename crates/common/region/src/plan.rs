@@ -1,6 +1,7 @@
 //! What every node works out from the region alike.
 
 mod dispatch;
+mod former;
 mod past;
 
 use std::sync::OnceLock;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::map::index_type;
 use crate::{Link, NodeId, NodeKeys, PublicKey, Region, Succession, heirs};
 pub(crate) use dispatch::Dispatch;
+pub(crate) use former::Former;
 pub(crate) use past::Past;
 pub use past::{Holder, Role};
 
@@ -28,6 +30,7 @@ pub struct Plan {
     pub succession: Succession,
     pub(crate) dispatch: Dispatch,
     pub(crate) past: Past,
+    pub(crate) former: Former,
     pub(crate) keys: Vec<Option<PublicKey>>,
     /// Worked out on first use, as a node asks about few homes.
     heirs: Vec<OnceLock<Box<[NodeId]>>>,
@@ -75,15 +78,22 @@ impl Plan {
             region.components(|link| link.is_lasting() && is_live(link.a) && is_live(link.b));
         let island_of = island_of.into_iter().map(|island| IslandId(island as u16)).collect();
         let heirs = vec![OnceLock::new(); keys.len()];
-        let (succession, dispatch, past) = Default::default();
-        Self { region, serial: 0, succession, dispatch, past, keys, heirs, island_of, islands }
+        let (succession, dispatch, past, former) = Default::default();
+        Self { region, serial: 0, succession, dispatch, past, former, keys, heirs, island_of, islands }
     }
 
     /// This plan with another region and keys, and with no note of what that drops.
     pub fn amended(&self, region: Region, keys: Vec<Option<PublicKey>>) -> Self {
         let (succession, dispatch, past) =
             (self.succession.clone(), self.dispatch.clone(), self.past.clone());
-        Self { serial: self.serial, succession, dispatch, past, ..Self::new(region, keys) }
+        Self {
+            serial: self.serial,
+            succession,
+            dispatch,
+            past,
+            former: self.former.clone(),
+            ..Self::new(region, keys)
+        }
     }
 
     /// A plan whose keys all come from a seed, for the lab and for tests.

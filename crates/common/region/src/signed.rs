@@ -1,7 +1,7 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
 //! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, any
-//! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
+//! revocations of nodes, any former alerters and names, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
 //! earlier operators' keys and any lifetime and treaties, and then the operator's Ed25519 signature over all of that.
 
 use std::collections::BTreeSet;
@@ -12,13 +12,14 @@ use std::path::Path;
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::Deserialize;
 
-use crate::plan::{Dispatch, Past};
+use crate::plan::{Dispatch, Former, Past};
 use crate::{Channel, FileError, Link, Node, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
 /// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
-/// the [`Past`], and version 5 its revocations, the lifetime and treaties. All are read.
-const VERSION: u8 = 5;
+/// the [`Past`], version 5 its revocations, the lifetime and treaties, and version 6 what is [`Former`]. All are read.
+const VERSION: u8 = 6;
+const VERSION_WITHOUT_FORMER: u8 = 5;
 const VERSION_WITHOUT_REVOCATIONS: u8 = 4;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
@@ -94,8 +95,13 @@ impl OperatorKey {
         let Region { lifetime_days, treaties, .. } = &plan.region;
         let extras = (lifetime_days.is_some() || treaties.is_some()).then_some((lifetime_days, treaties));
         let header = match plan.past.revocations.is_empty() && extras.is_none() {
+            _ if plan.former != Former::default() => {
+                postcard::to_extend(&(handovers, &plan.past.revocations, &plan.former), header(VERSION))
+            }
             true => postcard::to_extend(handovers, header(VERSION_WITHOUT_REVOCATIONS)),
-            false => postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION)),
+            false => {
+                postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION_WITHOUT_FORMER))
+            }
         };
         let dispatch = self.dispatch_for(plan);
         let body = (plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
@@ -115,6 +121,7 @@ struct Verified<'a> {
     version: u8,
     succession: Succession,
     revocations: BTreeSet<(NodeId, Option<u32>)>,
+    former: Former,
     body: &'a [u8],
 }
 
@@ -132,7 +139,11 @@ impl<'a> Verified<'a> {
             ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
             _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
         };
-        Ok(Self { version, succession, revocations, body })
+        let (former, body) = match version {
+            ..=VERSION_WITHOUT_FORMER => (Former::default(), body),
+            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
+        };
+        Ok(Self { version, succession, revocations, former, body })
     }
 }
 
@@ -163,7 +174,7 @@ impl Plan {
 
     /// `founder` is the region's first key. Signatures are checked before the region is decoded.
     pub fn open(bytes: &[u8], founder: &OperatorId) -> Result<Self, PlanError> {
-        let Verified { version, succession, revocations, body } = Verified::of(bytes, founder)?;
+        let Verified { version, succession, revocations, former, body } = Verified::of(bytes, founder)?;
         let with_defaults = |old| (old, Past::default(), Dispatch::default());
         let ((serial, region, keys), past, dispatch) = match version {
             1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
@@ -188,7 +199,7 @@ impl Plan {
         }
         let mut plan = Self::new(region, keys);
         (plan.serial, plan.succession, plan.past, plan.dispatch) = (serial, succession, past, dispatch);
-        plan.past.revocations = revocations;
+        (plan.past.revocations, plan.former) = (revocations, former);
         Ok(plan)
     }
 

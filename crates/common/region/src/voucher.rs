@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{County, CountyCode, OperatorKey, Plan, Sketch, Treaties};
 
+/// Anybody can sign a plan, and each of its names costs the check of a signature.
+const MOST_NAMES: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voucher {
     /// Its signer's last plan before the treaty. A later one speaks for itself, so an ending holds.
@@ -54,7 +57,10 @@ impl Plan {
         (self.serial <= last_serial && self.region.code().is_none_or(|code| code == ours.code))
             .then_some(())?;
         let signature = Signature::from_components(r, s);
-        self.succession.operator()?.verify(&statement(ours.code, &row, last_serial), &signature).ok()?;
+        let (operator, names) = (self.succession.operator()?, host.names().take(MOST_NAMES));
+        let mut rows = names.map(|name| County { name: name.clone(), ..row.clone() });
+        let row =
+            rows.find(|row| operator.verify(&statement(ours.code, row, last_serial), &signature).is_ok())?;
         let mut plan = self.clone();
         plan.region.treaties.get_or_insert(Treaties::new(ours.code)).counties.push(row);
         Some(plan)

@@ -115,6 +115,18 @@ fn only_its_own_operators_word_since_its_plan_gives_an_app_a_host() {
     let mut after_the_end = own.clone();
     after_the_end.serial += 2;
     assert!(after_the_end.with_vouched_host(&host).is_none());
+    let before = host.clone();
     host.region.name = "the state".into();
     assert!(own.with_vouched_host(&host).is_none());
+    host.keep_former([&before]);
+    let renamed = Plan::open(&mid.operator.sign(&host), &mid.operator.id()).unwrap();
+    assert_eq!(own.with_vouched_host(&renamed).unwrap().region.counties()[0].name, "mid");
+}
+
+#[test]
+fn a_version_6_plan_opens_with_its_former_alerter() {
+    let signed = include_bytes!("version-6.plan");
+    let plan = Plan::open(signed, &harbor_region::OperatorId::claimed_by(signed).unwrap()).unwrap();
+    assert_eq!((signed[8], plan.region.alerters.len()), (6, 0));
+    assert_eq!(Vec::from_iter(plan.alert_signers().map(|it| (&*it.name, it.key))), [("Olga", [5; 32])]);
 }

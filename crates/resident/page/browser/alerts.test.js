@@ -63,7 +63,11 @@ test("an alert", { timeout: 900_000 }, async (context) => {
     await desk.press("Alerts in force: 1");
     await desk.press("Update");
     await desk.dialog.getByLabel("Text", { exact: true }).first().fill("Go to the clinic instead.");
-    await send();
+    await desk.press("Continue");
+    await desk.dialog.getByText("This is a real alert.").waitFor();
+    const question = await desk.page.getByRole("dialog", { name: "Send the alert?" }).innerText();
+    assert.match(question, /Go to the clinic instead.\s+El malecón .*\s+This text is unchanged/);
+    await desk.press("Send the alert");
     await board(ana).getByRole("article", { name: "Updated alert from Village Dispatch" }).waitFor();
     settle("late");
     const late = await open("late", PHONE);
@@ -134,6 +138,10 @@ test("an alert", { timeout: 900_000 }, async (context) => {
     await desk.dialog.getByText("This is a drill. This warns everyone near").waitFor();
     await desk.press("Send the alert");
     await board(ben).locator(".drill").getByText("Evacuate the quay.").waitFor();
+    await desk.click(desk.page.getByRole("button", { name: /^Alerts/ }));
+    await desk.click(desk.dialog.locator(".drill").getByRole("button", { name: "Cancel the alert" }));
+    await desk.press("Cancel the alert");
+    await desk.page.getByRole("article", { name: "Cancelled by Village Dispatch. This is a drill." }).waitFor();
   });
 
   assert.deepEqual([...desk.faults, ...ana.faults, ...ben.faults], []);

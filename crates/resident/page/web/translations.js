@@ -1821,6 +1821,7 @@ export default {
   "Add a language": ["Agregar un idioma", "Ajoute yon lang", "添加语言"],
   "Hours until it expires": ["Horas hasta que venza", "Konbyen èdtan anvan li ekspire", "多少小时后过期"],
   "This is a drill.": ["Esto es un simulacro.", "Sa a se yon egzèsis.", "这是演习。"],
+  "This text is unchanged.": ["Este texto no ha cambiado.", "Tèks sa a pa chanje.", "这段文字没有改动。"],
   "This is a real alert.": ["Esta es una alerta real.", "Sa a se yon vrè alèt.", "这是真实警报。"],
   "The alert has changed since you opened this form.": [
     "La alerta cambió desde que abrió este formulario.",

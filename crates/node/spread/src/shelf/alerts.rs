@@ -79,7 +79,12 @@ pub struct Alerts {
 
 impl Alerts {
     pub fn new(plan: &Plan) -> Self {
-        let mut alerts = Self { ledger: Ledger::default(), keys: BTreeMap::new(), listed: Vec::new(), saved_at: Instant::ZERO };
+        let mut alerts = Self {
+            ledger: Ledger::default(),
+            keys: BTreeMap::new(),
+            listed: Vec::new(),
+            saved_at: Instant::ZERO,
+        };
         alerts.follow(plan, &mut VecDeque::new());
         alerts
     }
@@ -95,7 +100,9 @@ impl Alerts {
 
     fn review(&mut self, line: Line) {
         let versions = || self.ledger.iter().map(|(it, _)| it).filter(|it| it.line == line);
-        let head = versions().find(|old| !versions().any(|new| self.ledger.replaces(new, old, |_| true))).map(|it| it.id);
+        let head = versions()
+            .find(|old| !versions().any(|new| self.ledger.replaces(new, old, |_| true)))
+            .map(|it| it.id);
         for (alert, held) in self.ledger.iter_mut().filter(|(it, _)| it.line == line) {
             held.is_replaced = Some(alert.id) != head;
         }
@@ -172,7 +179,8 @@ impl Alerts {
             self.saved_at = now;
         }
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
-        let (line, held) = (alert.line, Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false });
+        let (line, held) =
+            (alert.line, Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false });
         let displaced = self.ledger.insert(alert, held);
         self.review(line);
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));

@@ -198,7 +198,7 @@ impl Spread {
     ) -> Result<Option<Duration>, Rejection> {
         let signed = self.shelf.alerts.open(alert)?;
         let (signer, is_revision) = (signed.thread.key, signed.issued_s > signed.thread.begun_s);
-        if signer != *sender && !(is_revision && self.shelf.alerts.lists(sender)) {
+        if !self.shelf.alerts.lists(sender) || signer != *sender && !is_revision {
             return Err(Rejection::Forged);
         }
         if !self.shelf.alerts.admits(&signed) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Alert, Area, Signed, Warning, Wording};
+use harbor_alert::{Alert, Area, Line, Signed, Warning, Wording};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest};
 use harbor_file::{Output, Request};
@@ -10,7 +10,7 @@ use harbor_stack::Input;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::net::{Net, app_key, chain, sign};
+use crate::net::{Net, app_key, chain, operator, plan, sign};
 
 const HOUR_S: u64 = 3600;
 
@@ -112,6 +112,39 @@ fn only_an_alerter_can_bring_a_colleagues_revision() {
     assert_holds(&mut net, 2, &[]);
     issue(&mut net, 1, &update);
     assert_holds(&mut net, 1, &[&update]);
+}
+
+/// By the second alerter.
+fn cancellation_of(warning: &Signed) -> Signed {
+    let mut cancellation = alert(1, [warning.issued_s + 60, 60], None).alert();
+    cancellation.extras.origin = Some(Line::origin_of(&warning.thread.key));
+    Signed::new(&app_key(1), cancellation).expect("a sound alert")
+}
+
+#[test]
+fn a_warning_that_a_colleague_has_cancelled_spreads_only_if_they_are_revoked() {
+    let (mut region, flood) = (chain(3), alert(0, [1000, 0], Some("Leave the lower town")));
+    let (mut net, cancellation) = (Net::new(&region), cancellation_of(&flood));
+    net.sites[2].is_deaf = true;
+    issue(&mut net, 0, &flood);
+    issue(&mut net, 1, &cancellation);
+    net.run(120);
+
+    let before = plan(&region, 1);
+    region.alerters.pop();
+    let mut left_out = plan(&region, 2);
+    left_out.keep_former([&before]);
+    net.ask(0, BulletinRequest::Publish(operator().sign(&left_out).into()));
+    net.sites[2].is_deaf = false;
+    net.run(HOUR_S);
+    let late = alert(1, [2000, 0], Some("From the old laptop"));
+    issue(&mut net, 1, &late);
+    assert!(net.sites[1].told.contains(&Bulletin::Declined { id: late.id, retry_after: None }));
+    assert_holds(&mut net, 2, &[&cancellation]);
+
+    net.ask(0, BulletinRequest::Publish(sign(&region, 3)));
+    net.run(HOUR_S);
+    assert_holds(&mut net, 2, &[&flood]);
 }
 
 #[test]

@@ -92,7 +92,8 @@ impl Engine {
     /// The newest first. While the disk has failed, they are the last that were known.
     pub(super) fn alerts(&self) -> Vec<Alert> {
         // An alerter sees each line as it stands, under the number that it was issued with.
-        let (mut shown, is_reader) = (Vec::<KnownAlert>::new(), !self.client.as_ref().is_some_and(|it| it.is_alerter()));
+        let (mut shown, is_reader) =
+            (Vec::<KnownAlert>::new(), !self.client.as_ref().is_some_and(|it| it.is_alerter()));
         for alert in self.client.iter().flat_map(|client| client.alerts(self.now)) {
             match shown.iter_mut().find(|it| is_reader && it.is_twin_of(&alert)) {
                 Some(twin) if alert.is_read => (twin.is_read, twin.is_news) = (true, false),
@@ -133,8 +134,7 @@ impl Engine {
             let is_recent =
                 wall_s < u64::from(expires_s) + LISTED_S || age.as_secs() < REPEAT_S.max(lifetime_s.into());
             (is_recent || standing.is_in_force()).then_some(())?;
-            let signer =
-                region.plan.alert_signers().find(|alerter| alerter.key == signed.thread.key.0);
+            let signer = region.plan.alert_signers().find(|alerter| alerter.key == signed.thread.key.0);
             let nodes =
                 region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
             Some(Alert {

@@ -71,10 +71,11 @@ impl Engine {
     /// Only memory has the new row. The guest keeps the host's plan, and so brings it again after a restart.
     pub(crate) fn hear_of_host(&mut self, host: &Plan) -> Result<(), Problem> {
         self.store.note_foreign_desks(host);
-        let Some(region) = &mut self.region else { return Ok(()) };
-        let Some(plan) = region.plan.with_vouched_host(host) else { return Ok(()) };
-        region.plan = plan.into();
-        self.adopt_plan()
+        if self.region.as_mut().is_some_and(|region| region.take_voucher(host)) {
+            self.adopt_plan()
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn signed_plan(&self) -> Result<Option<Vec<u8>>, Problem> {

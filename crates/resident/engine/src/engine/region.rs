@@ -22,19 +22,21 @@ pub struct Region {
     operator: OperatorId,
     /// The plan as it was signed, while a full device has no room for it.
     pub unsaved: Option<Vec<u8>>,
+    /// The plan's region with the counties that a vouched host carries mail to. Its word makes none of them a host.
+    beyond: Option<harbor_region::Region>,
 }
 
 impl Region {
     /// Trusts the operator that the plan names.
     pub fn open(signed: &[u8]) -> Result<Self, PlanError> {
         let operator = OperatorId::claimed_by(signed)?;
-        Ok(Self { plan: Plan::open(signed, &operator)?.into(), operator, unsaved: None })
+        Ok(Self { plan: Plan::open(signed, &operator)?.into(), operator, unsaved: None, beyond: None })
     }
 
     pub fn successor(&self, signed: &[u8]) -> Result<Self, PlanError> {
         let plan = Plan::open(signed, &self.operator)?;
         plan.succeeds(&self.plan)?;
-        Ok(Self { plan: plan.into(), operator: self.operator, unsaved: None })
+        Ok(Self { plan: plan.into(), operator: self.operator, unsaved: None, beyond: None })
     }
 
     /// Trusts another founding key. Nodes must have kept their places, as mail and contacts hold those.
@@ -47,16 +49,32 @@ impl Region {
         Ok(new)
     }
 
+    /// True if our operator has vouched for that host since this plan.
+    pub fn take_voucher(&mut self, host: &Plan) -> bool {
+        let Some(plan) = self.plan.with_vouched_host(host) else { return false };
+        let mut beyond = plan.region.clone();
+        for row in self.reached().counties().iter().chain(host.region.counties()) {
+            let is_new = beyond.county(row.code).is_none() && beyond.code() != Some(row.code);
+            beyond.treaties.iter_mut().filter(|_| is_new).for_each(|it| it.counties.push(row.clone()));
+        }
+        (self.plan, self.beyond) = (plan.into(), Some(beyond));
+        true
+    }
+
+    fn reached(&self) -> &harbor_region::Region {
+        self.beyond.as_ref().unwrap_or(&self.plan.region)
+    }
+
     pub fn name(&self) -> &str {
         &self.plan.region.name
     }
 
     pub fn print(&self, card: Card, is_walk_up: bool) -> PrintedCard {
-        PrintedCard::new(card, is_walk_up, &self.operator, &self.plan.region)
+        PrintedCard::new(card, is_walk_up, &self.operator, self.reached())
     }
 
     pub fn check(&self, printed: &PrintedCard) -> Result<Card, CardError> {
-        printed.check(&self.operator, &self.plan.region)
+        printed.check(&self.operator, self.reached())
     }
 
     /// The link has checked a host's gateway against that county's plan.
@@ -66,7 +84,7 @@ impl Region {
 
     /// `None` for a node of this county's.
     pub fn county_of(&self, node: NodeId) -> Option<&County> {
-        self.plan.region.county(node.county()?)
+        self.reached().county(node.county()?)
     }
 
     pub fn allows_walk_up_chat(&self) -> bool {

@@ -205,8 +205,11 @@ fn a_node_that_has_lost_its_disk_is_given_what_a_colleague_has_made_of_an_alert(
 /// Neither alerter hears of the other's, or runs again.
 #[test]
 fn the_later_of_two_files_holds_whoever_signed_last_across_a_cut() {
-    let kinds = [("Update", &[("Be ready", COAST)][..]), ("Update", &[("Leave now", COAST)]), ("Cancel", &[])];
-    for ([earlier, later], is_reversed) in [[0, 1], [0, 2], [2, 1]].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let kinds =
+        [("Update", &[("Be ready", COAST)][..]), ("Update", &[("Leave now", COAST)]), ("Cancel", &[])];
+    for ([earlier, later], is_reversed) in
+        [[0, 1], [0, 2], [2, 1]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut apps = office();
         assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
         spread(&mut apps);
@@ -281,6 +284,7 @@ fn what_an_alerter_has_signed_holds_when_they_leave_the_list_and_until_they_are_
             plan.retire(harbor_region::Role::Alerter, &ana.plan.alert_signers().last().unwrap().key);
         }
         plan.follow([&ana.plan]);
+        plan.keep_former([&ana.plan]);
         ana.take(&plan);
         let mut ben = App::new(&plan, 0);
         ben.attach(WALL);

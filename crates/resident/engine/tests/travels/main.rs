@@ -163,3 +163,15 @@ fn no_identity_of_hers_uses_a_hosts_gateway_that_her_own_plan_revokes() {
         assert!(status.visits.iter().all(|it| it.status.gateway.is_none()));
     }
 }
+
+#[test]
+#[should_panic = "the call is gone"]
+fn known_issue_a_backup_leaves_out_a_visits_open_call() {
+    let (mut coast, ana) = Coast::new();
+    coast.go(ana, Some(HILL));
+    coast.call(ana, "Chest pain");
+    coast.run_s(2);
+    coast.restore(ana);
+    coast.go(ana, Some(HILL));
+    assert_eq!(coast.texts(ana, &coast.network(HILL)), ["Chest pain"], "the call is gone");
+}

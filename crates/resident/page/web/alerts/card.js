@@ -51,8 +51,9 @@ function likeness(...tags) {
 export function titleOf({ state, from, is_test, thread, issued_s }) {
   const name = from ?? "";
   if (state === "withdrawn" || !from) return t("Withdrawn: the network no longer trusts this alert’s sender");
-  if (state === "cancelled") return t("Cancelled by {name}", { name });
-  if (state === "expired") return t("Expired alert from {name}", { name });
+  const drill = is_test ? `. ${t("This is a drill.")}` : "";
+  if (state === "cancelled") return t("Cancelled by {name}", { name }) + drill;
+  if (state === "expired") return t("Expired alert from {name}", { name }) + drill;
   if (is_test) return t("Only a test, from {name}", { name });
   return issued_s > thread ? t("Updated alert from {name}", { name }) : t("Alert from {name}", { name });
 }

@@ -1,7 +1,7 @@
 // An alerter writes an alert or an update, and confirms it.
 
 import { ask, status } from "../backend.js";
-import { choice, field, form, showConfirm, showDialog } from "../dialogs/dialog.js";
+import { choice, field, form, showDialog } from "../dialogs/dialog.js";
 import { button, el, fill } from "../dom.js";
 import { LANGUAGES, language, t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -77,7 +77,17 @@ export async function showAlertForm(earlier) {
     const kind = draft.is_test ? t("This is a drill.") : t("This is a real alert.");
     const isStale = earlier && !status().alerts.some(({ id }) => id === earlier.id);
     const caution = isStale ? ` ${t("The alert has changed since you opened this form.")}` : "";
-    showConfirm(t("Send the alert?"), `${kind} ${whom}${caution}`, t("Send the alert"), issue);
+    const isKept = (/** @type {Wording} */ { text }) => earlier?.wordings.some((it) => it.text === text.trim());
+    const quotes = draft.wordings.flatMap((it) => [
+      el("blockquote", { lang: it.language, dir: "auto" }, it.text),
+      isKept(it) && el("p", { className: "problem" }, t("This text is unchanged.")),
+    ]);
+    const send = () => issue().then(() => question.close());
+    const question = showDialog(
+      t("Send the alert?"),
+      form([el("p", {}, `${kind} ${whom}${caution}`), ...quotes], t("Send the alert"), send, "danger"),
+      button(t("Cancel"), () => question.close()),
+    );
   };
   const tags = Object.entries(LANGUAGES).map(([value, name]) => el("option", { value }, name));
   const fields = [

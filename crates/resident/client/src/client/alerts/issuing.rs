@@ -60,7 +60,8 @@ impl<S: Storage> Client<S> {
             }
         }
         let amended = || earlier.filter(|_| term.is_none())?.0.alert().extras.source.map(Source::amended);
-        let (doubt_s, source) = (if term.is_some() { 0 } else { self.doubt_s(now) }, extras.source.or_else(amended));
+        let (doubt_s, source) =
+            (if term.is_some() { 0 } else { self.doubt_s(now) }, extras.source.or_else(amended));
         let extras = Extras { doubt_s, source, ..extras };
         let advanced = term.and_then(|term| term.advanced(unix_s(self.alert_date(now))));
         if let Some((warning, (later, lifetime_s))) = warning.as_mut().zip(advanced) {
@@ -139,7 +140,9 @@ impl<S: Storage> Client<S> {
         let earlier = begun_s.and_then(|begun_s| self.head(self.line_begun_at(begun_s)?));
         let date_s = unix_s(date);
         // The version that holds may not be the last that was signed.
-        let is_version = |it: &&Signed| earlier.is_some_and(|(head, _)| head.id == it.id || head.line == it.line && self.is_valid(it));
+        let is_version = |it: &&Signed| {
+            earlier.is_some_and(|(head, _)| head.id == it.id || head.line == it.line && self.is_valid(it))
+        };
         let versions = ledger.iter().map(|(it, _)| it).filter(is_version);
         let mut issued_s = versions.map(|it| it.issued_s.saturating_add(1)).fold(date_s, u32::max);
         let is_taken = |at_s| {

@@ -13,7 +13,8 @@ impl KnownAlert {
         let file = |it: &Self| it.signed.alert().extras.source.map(|it| (it.name, it.sent_s));
         let warnings = self.last_warning.as_ref().zip(other.last_warning.as_ref());
         self.standing == other.standing
-            && warnings.is_some_and(|(a, b)| (&a.wordings, &a.area, a.is_test) == (&b.wordings, &b.area, b.is_test))
+            && warnings
+                .is_some_and(|(a, b)| (&a.wordings, &a.area, a.is_test) == (&b.wordings, &b.area, b.is_test))
             && file(self).is_some_and(|own| Some(own) == file(other))
     }
 }
@@ -45,7 +46,8 @@ impl<S: Storage> Client<S> {
         let is_meant = |it: &KnownAlert| self.line_begun_at(it.signed.line.begun_s) == Some(it.signed.line);
         let (own, others): (Vec<_>, Vec<_>) =
             self.alerts(now).filter(is_meant).partition(|it| it.signed.line.begun_s == begun_s);
-        let twins = others.iter().filter(|it| it.standing.is_in_force() && own.iter().any(|own| own.is_twin_of(it)));
+        let twins =
+            others.iter().filter(|it| it.standing.is_in_force() && own.iter().any(|own| own.is_twin_of(it)));
         twins.map(|it| it.signed.line.begun_s).collect()
     }
 

@@ -173,7 +173,8 @@ impl<S: Storage> Client<S> {
     }
 
     pub fn mark_alert_read(&mut self, id: BulletinId) {
-        let is_end = self.alerts.ledger.iter().any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
+        let is_end =
+            self.alerts.ledger.iter().any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
         self.edit_alert(id, |note| (note.is_read, note.is_read_as_end) = (true, is_end));
     }
 

@@ -48,7 +48,8 @@ impl Alerts {
                 (note.term, note.moved_s) = (term, moved_s);
                 note.hearing =
                     records.get::<(Start, _)>(Table::Alert, row).map(|it| it.1).unwrap_or_default();
-                note.is_read_as_end = records.get::<(Start, Hearing, bool)>(Table::Alert, row).is_ok_and(|it| it.2);
+                note.is_read_as_end =
+                    records.get::<(Start, Hearing, bool)>(Table::Alert, row).is_ok_and(|it| it.2);
             }
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
@@ -71,7 +72,15 @@ impl<S: Storage> Client<S> {
         for id in std::mem::take(&mut self.alerts.unwritten.ids) {
             match self.alerts.ledger.iter().find(|(signed, _)| signed.id == id) {
                 Some((signed, note @ Note { term, moved_s, hearing, .. })) => {
-                    let record = (signed.thread.key, signed.bytes(), note, term, moved_s, hearing, note.is_read_as_end);
+                    let record = (
+                        signed.thread.key,
+                        signed.bytes(),
+                        note,
+                        term,
+                        moved_s,
+                        hearing,
+                        note.is_read_as_end,
+                    );
                     self.records.put(Table::Alert, row(id), &record)
                 }
                 None => self.records.remove(Table::Alert, row(id)),

@@ -184,9 +184,12 @@ impl<'a> Incident<'a> {
         };
         let mut line = Vec::from_iter(referred.iter().copied().filter(is_last));
         // One that is known only from an alert names first what it has ended there.
-        let ended = cancellation.references.first().filter(|it| cancellation.is_recalled && it.sent_s.is_none());
+        let ended =
+            cancellation.references.first().filter(|it| cancellation.is_recalled && it.sent_s.is_none());
         for warning in warnings {
-            if ended.is_some_and(|ended| warning.ids().any(|id| *id == ended.id)) || line.iter().any(|earlier| replaces(warning, earlier)) {
+            if ended.is_some_and(|ended| warning.ids().any(|id| *id == ended.id))
+                || line.iter().any(|earlier| replaces(warning, earlier))
+            {
                 line.push(warning);
             }
         }

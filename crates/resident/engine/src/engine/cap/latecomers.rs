@@ -58,5 +58,7 @@ fn steps_for(
     steps.carrying = in_force.iter().filter(carries_it).cloned().collect();
     // If the older file has taken the later one's own thread, ending that would leave no warning at all.
     let is_due = !steps.is_empty() && !carries_it(&standing);
-    read.iter().position(|it| is_due && it.name == message.name).map(|place| (place, steps, sources::of(message, &known)))
+    read.iter()
+        .position(|it| is_due && it.name == message.name)
+        .map(|place| (place, steps, sources::of(message, &known)))
 }

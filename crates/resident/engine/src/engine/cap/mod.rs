@@ -106,7 +106,8 @@ impl Engine {
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
         for Standing { alert, nodes, .. } in &steps.cancels {
             let ended = self.revisable().find(|it| it.signed.line.begun_s == alert.thread);
-            let source = sources::of_cancellation(source, ended.and_then(|it| it.signed.alert().extras.source));
+            let source =
+                sources::of_cancellation(source, ended.and_then(|it| it.signed.alert().extras.source));
             let sequels = steps.sequels(nodes, &signed, times);
             let extras = Extras { sequels, source, ..Extras::default() };
             cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, Some(term))?);
