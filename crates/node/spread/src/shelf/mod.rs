@@ -103,7 +103,7 @@ impl Shelf {
 
     /// A bulletin to send on the air, and from when that is allowed.
     pub fn airable(&self, now: Instant, id: BulletinId) -> Option<(Bulletin, Instant)> {
-        let alert = self.alerts.get(id).filter(|held| now < held.expires_at);
+        let alert = self.alerts.live(now).find(|held| held.bulletin.id == id);
         alert
             .map(|held| (held.bulletin.clone(), held.airs_at))
             .or_else(|| Some((self.plans.get(id)?.clone(), now)))

@@ -62,14 +62,43 @@ pub fn of(record: &Record, known: &[Record]) -> Source {
 }
 
 /// What a thread's cancellation carries in place of `ended`. Colleagues learn of a Cancel from this alone, and of an
-/// Update from its own alerts.
+/// Update from its own alerts. It names the ended message and what that had replaced, then itself, and then the rest.
 pub fn of_cancellation(source: &Source, ended: Option<Source>) -> Option<Source> {
-    let mut references = Vec::new();
-    let earlier = ended.iter().flat_map(|it| &it.references);
-    for name in ended.iter().map(|it| &it.name).chain(&source.references).chain(earlier) {
-        references.extend(Some(*name).filter(|it| !references.contains(it)));
-    }
+    let mut references =
+        Vec::from_iter(ended.into_iter().flat_map(|it| [vec![it.name], it.references].concat()));
+    let others = Vec::from_iter(source.references.iter().filter(|it| !references.contains(it)));
+    references.extend([&source.name].into_iter().chain(others));
     source.texts.is_none().then(|| Source { references, ..source.clone() })
+}
+
+/// Adds what such a source tells of the message that it has ended.
+fn recall_ended(
+    known: &mut Vec<Record>,
+    message: &Record,
+    carrier: &Carrier,
+    id: impl Fn(&[u8; 6]) -> String,
+) {
+    let Carrier { source, version, is_test, .. } = carrier;
+    let Some((ended, rest)) = source.references.split_first().filter(|_| source.texts.is_none()) else {
+        return;
+    };
+    let sent_s = Some(source.sent_s.into());
+    let is_it = |it: &Record| !it.is_cancellation && digest(&it.name) == *ended && it.name.sent_s <= sent_s;
+    if !known.iter().any(is_it) {
+        known.push(Record {
+            name: if is_it(message) { message.name.clone() } else { Name { id: id(ended), sent_s } },
+            is_test: *is_test,
+            is_recalled: true,
+            // Its place is not known, so it replaces no sibling.
+            places: Some([0; 8]),
+            outcome: Some(*version),
+            ..Record::default()
+        });
+    }
+    for record in known.iter_mut().filter(|it| it.is_recalled && is_it(it)) {
+        let replaced = rest.iter().take_while(|&name| *name != source.name);
+        record.references.extend(replaced.map(|name| Name { id: id(name), sent_s: None }));
+    }
 }
 
 pub fn is_of(source: &Source, message: &Record) -> bool {
@@ -113,7 +142,7 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
             .map_or_else(|| hex::encode(wanted), |(_, id)| id.clone())
     };
     let remembered = known.len();
-    for Carrier { source, version, is_test, nodes } in carriers {
+    for Carrier { source, version, is_test, nodes } in carriers.clone() {
         let name = Name { id: id(&source.name), sent_s: Some(source.sent_s.into()) };
         let place = known.iter().position(|record| record.name == name).unwrap_or(known.len());
         if place == known.len() {
@@ -152,5 +181,8 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
             record.threads.push(version);
             record.outcome.get_or_insert(version);
         }
+    }
+    for carrier in &carriers {
+        recall_ended(known, message, carrier, id);
     }
 }
