@@ -1,8 +1,12 @@
 //! Random stories in which nodes restart, hang and are cut off while people move, and one disk is lost. No sender stays.
+//! After them come the known cases in which saved mail has no second copy.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use harbor_bundle::{Envelope, Kind};
+use harbor_bundle::{Class, Envelope, Kind};
+use harbor_region::{NodeId, Plan};
+use harbor_stack::{Atlas, Input};
 use harbor_store::MemoryDisk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -152,4 +156,84 @@ fn saved_mail_outlives_any_one_disk() {
     for seed in (0..40).chain([3524]) {
         assert_eq!(Story::new(seed).play(), [0; 0], "seed {seed}");
     }
+}
+
+/// Each of `senders` leaves ten long texts at node 0 for a neighbour. Returns how many were saved, and are lost by `faults`.
+fn lost(mut rig: Rig, senders: usize, faults: impl FnOnce(&mut Rig)) -> usize {
+    let mut mail = Vec::new();
+    for _ in 0..senders {
+        let (from, to) = (rig.resident(0), rig.resident(0));
+        rig.detach(to);
+        let texts = [(); 10].map(|()| rig.seal(from, to, Kind::Normal, 8000));
+        texts.iter().for_each(|text| rig.submit(from, text, None, false));
+        rig.run_ms(500);
+        mail.extend(texts.into_iter().filter(|text| rig.apps[from].has_saved(text)).map(|text| (to, text)));
+        rig.detach(from);
+    }
+    faults(&mut rig);
+    rig.run_s(80);
+    mail.iter().for_each(|&(to, _)| rig.attach(to, 0));
+    rig.run_s(3600);
+    mail.iter().filter(|(to, text)| rig.apps[*to].copies_of(text) == 0).count()
+}
+
+#[test]
+#[should_panic(expected = "saved texts are lost")]
+fn known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk() {
+    let [whole, cut] = [false, true].map(|is_cut| {
+        let mut rig = Rig::line(&[64; 2]);
+        is_cut.then(|| rig.cut(0));
+        lost(rig, 1, |rig| {
+            rig.wipe(0);
+            rig.restore(0);
+        })
+    });
+    assert_eq!(whole, 0, "the control");
+    assert_eq!(cut, 0, "saved texts are lost");
+}
+
+#[test]
+#[should_panic(expected = "saved texts are lost")]
+fn known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked() {
+    let [in_time, too_late] = [0, 2].map(|first_to_hear| {
+        let rig = Rig::new(region(&[64; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+        lost(rig, 1, |rig| {
+            let old = rig.plan.clone();
+            let keys = old.region.node_ids().map(|node| old.key(node).copied().filter(|_| node != NodeId(1)));
+            rig.plan = Arc::new(Plan::new(old.region.clone(), keys.collect()));
+            for node in (first_to_hear..3).step_by(2) {
+                rig.give(node, Input::Plan(rig.plan.clone(), Arc::new(Atlas::new(&rig.plan)), Vec::new()));
+            }
+            rig.run_s(10);
+            rig.wipe(0);
+        })
+    });
+    assert_eq!(in_time, 0, "the control");
+    assert_eq!(too_late, 0, "saved texts are lost");
+}
+
+#[test]
+#[should_panic(expected = "the saved video is lost")]
+fn known_issue_a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
+    let [photo, video] = [900_000, 3_000_000].map(|bytes| {
+        let mut rig = Rig::line(&[256; 2]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.detach(bob);
+        let file = rig.send(ann, bob, Class::Bulk, bytes).unwrap();
+        rig.run_s(30);
+        assert!(rig.apps[ann].has_saved(&file));
+        rig.detach(ann);
+        rig.node(1).disk_mut().set_capacity(Some(0));
+        rig.resident(1);
+        rig.run_s(25);
+        rig.wipe(0);
+        rig.run_s(40);
+        rig.node(1).disk_mut().set_capacity(None);
+        rig.run_s(80);
+        rig.attach(bob, 0);
+        rig.run_s(5 * 3600);
+        rig.apps[bob].copies_of(&file) > 0
+    });
+    assert!(photo, "the control");
+    assert!(video, "the saved video is lost");
 }

@@ -180,3 +180,29 @@ fn check_ins_of_very_many_starts_lengthen_no_emergency_and_fit_beside_any_body()
     world.hand(B, &last);
     assert_eq!(world.screen(B, A), ["?", "?", "last"]);
 }
+
+#[test]
+#[should_panic(expected = "a gap is shown")]
+fn known_issue_replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    for life in [&["text", "text", "safe"][..], &["safe", "safe", "text", "text", "text", "safe"]] {
+        if !world.air.is_empty() {
+            world.restore(A, backup.clone(), false);
+        }
+        for kind in life {
+            let words = format!("{kind} {}", world.air.len());
+            match *kind {
+                "safe" => check_in(&mut world, SAFE, &words),
+                _ => world.send(A, B, &words),
+            };
+            world.wait(secs(5));
+        }
+    }
+    // All come but the two that were replaced.
+    let sent = world.take_air();
+    [0, 7, 6, 2, 8, 1, 5].into_iter().for_each(|place| assert!(world.hand(B, &sent[place])));
+    world.calm(2);
+    let screen = world.screen(B, A);
+    assert!(!screen.contains(&"?".into()), "a gap is shown: {screen:?}");
+}

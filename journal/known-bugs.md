@@ -1,0 +1,145 @@
+# The faults that were on record at 0.5.0
+
+A model gathered 99 faults from the journal, the docs and the tests, and ran nothing. Another then tried to reproduce those that had no test, worst first, and gave each its state.
+
+| state | meaning |
+| --- | --- |
+| Open | Its test shows it, and is expected to fail |
+| Untested | It is open, not yet reproduced, and has no test |
+| Not reproduced | The row says what was tried |
+| Fixed | Its test passes. A fault in the docs has none |
+| Limit | [The limits](../docs/limits.md) have a proof that no program can do better, which the first model failed to refute |
+| Excepted | [The page on security](../docs/reference/security.md) excepts it from the promises |
+| No bug | The row says why |
+| Speed work | [The page on performance](../docs/performance.md) has its figure |
+
+Writing a test was no attempt at a fix. Several tests of clocks and restores ask for what the app can't tell from today's inputs, beside a plain test of what it does instead. A cure must bring it further evidence, and the test's stand-in for the network must then carry that.
+
+## Losses
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `a_message_that_could_arrive_is_shown` | Open | `known_issue_a_message_that_could_arrive_is_shown` | In one trial with many faults, a message that could have arrived was never shown. |
+| `a_saved_message_is_shown_in_a_trial_with_borders` | Open | `known_issue_a_saved_message_is_shown_in_a_trial_with_borders` | In one trial with several counties and many faults, a saved message whose sender had left was never shown. |
+| `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
+| `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
+| `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
+| `mirror_copy_gone_past_4_mib` | Open | `known_issue_a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | A mirror whose disk fills keeps only 4 MiB of its copies, so the rest is lost if the gateway's disk then goes and the senders stay away. |
+| `resubmitted_text_has_no_mirror_copy` | Open | `resubmitted_text_has_no_mirror` | A text that an app hands in again gets no copy at the next mirror, so one more lost disk can lose it. |
+| `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. The proof that any cure would cost forward secrecy has not been refuted. |
+| `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
+| `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
+| `store_in_memory_says_saved` | Untested | | A node takes a loop device in memory, or an overlay on a RAM disk, for a disk, and says "Saved" for mail that a reboot erases. The script of this name passes, as it covers only the cases that were fixed. |
+| `browser_evicts_identity` | Untested | | A browser can erase a phone's identity and messages, as Safari does after 7 unused days and a private tab does when it closes. |
+| `two_lives_share_a_key` | Untested | | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. |
+
+## Wrong answers
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Open | `known_issue_a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | A gap before a replaced check-in was still shown as on its way long after its message had expired. |
+| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_ended_alert_with_an_impossible_date_is_not_offered_as_new` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. |
+| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_has_its_whole_lifetime_though_a_slightly_slow_clock_was_put_right` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. |
+| `reopened_gap_missing_at_once` | Open | `known_issue_a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | If a sender writes with different lifetimes from two copies of her app, a gap can be marked missing early. It had been found only by reading. A search over orders of delivery found a story of five texts. |
+| `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
+| `false_gap_for_replaced_check_in` | Open | `known_issue_replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | After a sender's app is put back from a copy, a reader can rarely see a gap for a check-in that was replaced. Two of 22,092 random stories showed it, and one restore is enough. |
+| `gap_pending_behind_undated_text` | Open | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
+| `put_back_caller_split_call` | Open | `known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed` | If a caller's app is put back unnoticed and her next words go to another desk, that desk lacks her first words. |
+| `slow_dispatcher_keeps_calls_apart` | Open | `known_issue_a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | If a dispatcher with a wrong clock closes a restored caller's call, another desk can get a call that had ended, or lack one that had not. The test has a fast clock. One story with a slow clock, in which the later call is closed, passed. |
+| `untraced_gaps_after_restores` | Untested | | In one random story on an older build, two gaps stayed after their senders were restored. |
+| `expired_or_missing_early_by_two_clocks` | Open | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
+| `text_after_block_is_folded` | Open | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
+| `closed_call_returns_as_open` | Open | `known_issue_a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | A closed call can come to another desk as new if its caller's phone was off for over 14 days. |
+| `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
+| `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. The app states that doubt, and the proof that it can't know has not been refuted. |
+| `resubmitted_emergency_unlisted` | Open | `known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | No node lists an emergency that an app has handed in again and that then sticks at a relay. |
+| `evacuees_emergency_unlisted` | Open | `known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | No node lists a stuck emergency for an evacuee if someone within reach shares her mailbox. |
+| `stick_copy_raises_stuck_warning` | Open | `carried_emergency_stays_stuck` | A node can warn that an emergency can't leave although a stick has delivered it. The script shows the same warning. That it has the cause of the one in the upgrade runs was not checked. |
+| `planner_verdict_rests_on_chance` | Untested | | Chance can turn the planner's verdict on a design that is near its limit of 5 s. |
+
+## Secrecy
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `stolen_alerter_key_cancels_any_alert` | Excepted | | It takes a stolen key, and colleagues must be able to end each other's alerts. |
+| `shared_channel_key_is_public` | Untested | | On a channel that counties share, anyone with a modem can forge reservations, and so delay or divert mail. |
+| `strangers_link_begins_a_call` | Untested | | Opening a stranger's link on a gateway's page can begin a call from the resident's identity, which the page shows. |
+| `false_version_gets_the_call` | Excepted | | It takes a false hotspot, and the dialog warns that the gateway can read the call. |
+| `host_reads_foreign_walk_up_identity` | Untested | | A host that alters its page's code can take a walk-up identity from another region that serves the same address. |
+| `captured_node_sounds_old_alert` | Excepted | | It takes a captured node, and the app says that the alert may have expired. |
+| `captured_node_holds_call_or_mail` | Excepted | | It takes a captured node, which can drop whatever it holds. |
+| `gossip_widens_once_a_flood_of_keys_is_forgotten` | Open | `known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten` | Anyone can make over 8,192 keys and so narrow the gossip of whereabouts, which never widens again while one linked node stays up. |
+| `short_junk_delays_new_keys` | Untested | | A flood of short junk emergencies delays real ones from new keys at the same gateway. |
+| `removed_member_returns` | Untested | | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. |
+| `blocked_member_probes_blocker` | Untested | | A blocked member with a changed app can learn whether his blocker took his change to a group. |
+| `blocked_senders_emergency_shown` | Open | `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away` | An emergency that was written during a block, and first arrives after it, is shown with a label. |
+| `no_forward_secrecy_for_calls_or_early_texts` | Excepted | | It takes a stolen key, and forward secrecy is promised for neither. |
+| `first_backup_adopts_thiefs_key` | Open | `bare_key_adopts_thiefs_key` | In a folder with only the operator's key and a thief's plan, `sign` trusts the thief's node key without asking. |
+| `dropped_desk_listed_again` | Limit | | Release 0.3.0 kept no record of the removal, and `sign` says that the dispatcher is new. |
+
+## Crashes and hangs
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `own_videos_block_each_other` | Open | `own_videos_block_each_other` | If two neighbouring gateways are each half full of their own residents' files, and each file must pass the other, those files can wait until they expire. |
+| `flapping_links_multiply_backlog` | Not reproduced | | Links that keep flapping under a large backlog can multiply it. In a line of three nodes, a link was cut ten times under 100 texts, first before their answers. The relay dropped every duplicate. The copies of the large run went by other ways, which a line lacks, so it still counts as open. |
+| `bulk_never_reaches_radio` | Open | `known_issue_a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | A large file for the radio can wait for days behind a gateway that mail for absent residents has nearly filled. With a store of 2 MiB, 200 kB pass and 300 kB don't. |
+| `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
+| `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
+| `repair_circles_three_gateways` | Untested | | In one trial with a restore, a file's repair went round three gateways for minutes. |
+| `only_device_steps_back` | Open | `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | An app that is put back unnoticed after a restore steps back as if for another device, and takes no mail until its resident acts. The proof that it can't know has not been refuted. |
+| `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. |
+| `chromium_drops_worker_on_full_disk` | Limit | | The browser runs none of the product's code. Its expected failure was not put back. |
+| `a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Open | `known_issue_a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Outside Chromium, **Use it here** can't take over from a suspended tab, which must be closed by hand. |
+| `design_never_ends` | Speed work | | It is the planner's run time at 5,000 nodes. |
+| `killed_sign_leaves_files` | Fixed | `the_next_command_clears_away_the_drafts_of_one_that_was_killed` | 9c85fff5 had fixed it before 0.5.0. |
+
+## Broken promises
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `any_one_disk_is_overstated` | Open | `video_has_one_disk` | A file that would take over 30 s to reach the mirror gets no copy there, so one lost disk can lose it. |
+| `forgotten_message_expires_in_silence` | Open | `known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks` | Nobody reports the expiry of a message that its sender's restored backup lacks. |
+| `group_post_has_all_five_promises` | No bug | | Nothing is lost, and the gap in the group says that it may be for either conversation. |
+| `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
+| `texts_refused_over_share` | No bug | | The sender is told, nothing saved is lost, and the share keeps room for others. |
+| `calls_keep_72_hours` | Open | `known_issue_a_call_has_the_lifetime_that_its_region_sets` | A call expires after 72 hours, whatever lifetime the region sets. |
+| `plain_kiss_passes_duty` | Open | `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` | A plain KISS modem on a busy channel can pass its legal duty, as its node takes a waiting frame to have left. The proof that the node can't know has not been refuted. |
+| `slowest_texts_worse_than_before` | Speed work | | Those texts wait for a full channel. |
+| `emergency_slowdown_understated` | Fixed | | The page on performance gives both sets of seeds. |
+| `late_folder_misdescribed` | Fixed | | The page on testing says which trials must pass. |
+
+## Delays
+
+| fault | state | test | notes |
+| --- | --- | --- | --- |
+| `a_trial_with_borders_settles_within_a_day` | Open | `known_issue_a_trial_with_borders_settles_within_a_day` | In one fault trial with several counties, a message arrives over a day after the last fault. |
+| `a_text_arrives_within_a_calm_day` | Open | `known_issue_a_text_arrives_within_a_calm_day` | A slow link that opens for only 15 s at a time carries a third of its rate, so in one fault trial mail arrives over a day after the last fault. |
+| `a_megabyte_crosses_its_windows_within_a_day` | Open | `known_issue_a_megabyte_crosses_its_windows_within_a_day` | In one fault trial, a megabyte takes 28 hours to cross its links' windows. |
+| `a_trial_settles_only_after_more_than_a_day` | Open | `known_issue_a_trial_settles_only_after_more_than_a_day` | After many restores on a channel of 100 frames an hour, receipts can wait for over a day. |
+| `a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | Open | `known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | If a radio-only home loses its disk and no neighbour can tell of its start, it gets its mail back up to 8 hours later. |
+| `a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | Open | `known_issue_a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | If a sender's gateway is off and her app closed while a radio-only home loses its disk, all but one of her texts for each recipient wait two hours. |
+| `a_ferry_that_lies_long_in_port_for_the_first_time_keeps_its_route` | Open | `known_issue_a_ferry_that_lies_long_in_port_for_the_first_time_keeps_its_route` | A ferry that has lain in port for over a period may sail empty once. |
+| `forged_heartbeats_keep_no_text_on_a_cut_link` | Open | `known_issue_forged_heartbeats_keep_no_text_on_a_cut_link` | Forged keepalives keep texts on a cut link for 30 s. |
+| `idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Open | `known_issue_idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Idle keys at a gateway enlarge a flood's share of the air, so that a text behind it can wait 10 hours instead of 4. |
+| `a_flood_of_moves_holds_up_no_receipt` | Open | `known_issue_a_flood_of_moves_holds_up_no_receipt` | While keys move between shelters faster than the air can tell of them, those shelters' receipts can wait for hours. |
+| `a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` | Open | `known_issue_a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` | With over 8,192 evacuees, a first burst of texts for one whom only the air reaches can be charged to no share. |
+| `a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | Open | `known_issue_a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | With over 8,192 evacuees, mail can wait up to 4 hours for one whose home and all its heirs lose their disks at once. |
+| `a_cut_holds_up_no_text_on_an_evacuees_own_side` | Open | `known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side` | With over 8,192 evacuees, a text from one's own side of a cut can take a minute if her home and its heirs are on the other. |
+| `unlisted_hotline_receipts` | Speed work | | By reading, the receipts need three times the air that is kept for them. |
+| `slow_calls_on_shore_and_mesh` | Speed work | | It is a missed speed in a storm, and was not traced. |
+| `busy_desks_channel_is_full` | Speed work | | The channel is full. |
+| `fiber_valleys_after_wipes` | Speed work | | News of links is paced to spare the air. It was not traced again. |
+| `answers_do_not_go_round_a_county` | Untested | | If a county between two others drops mail, a home's answers to its evacuees' notes don't go round it. |
+| `storm_refuses_four_times_as_many` | Speed work | | Each sender is told, and no emergency is refused. It was not traced. |
+| `moved_members_do_not_fall_back` | Untested | | Radios that a new plan's split moves to another frequency don't fall back if that is dead. |
+| `emergency_for_a_dark_home` | Not reproduced | | In simulated storms, a few emergencies for residents whose homes were dark took up to 43 minutes. In 32 stories of eight nodes, with the reader's home dead, the slowest took 51 s. The storms were not played again, so it still counts as open. |
+| `gateway_dies_with_its_mirror` | Open | `known_issue_the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place` | If a gateway and its mirror go dark within a minute of each other, its texts wait behind later ones, which takes hours in a storm. |
+| `wiped_node_sends_no_texts` | No bug | | A node that has lost [its record of airtime](duty-record.md) can't know that more would be legal. |
+| `restarted_relay_loses_shadows` | Open | `known_issue_the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back` | If a radio relay is wiped and back within a minute, or restarts and then dies, its texts can wait for hours. The test has the wipe. |
+| `text_lost_twice` | Untested | | A text that is lost twice with no sign of a fault waits 2 hours for its next copy, and then 8. |
+| `restored_elsewhere_cannot_read` | Open | `known_issue_a_restored_app_soon_reads_a_newer_contact_though_no_disk_with_the_roster_is_left` | An app that is restored with no copy of its roster in reach takes 6 hours by radio to read a contact whom its backup lacks. |
+| `text_round_a_dropping_county` | Open | `known_issue_a_text_soon_goes_round_a_county_that_passes_nothing_on` | A text takes two hours to go round a county that takes mail and passes nothing on. |
+| `crowd_slow_to_leave_dead_hub` | Untested | | When 100 people call through a hub that has died, their emergencies take about 200 s at the median. |
+| `town_on_one_channel` | Speed work | | The channel is full. |
+| `saved_takes_55_s` | Speed work | | The machines were too small for the burst. |
