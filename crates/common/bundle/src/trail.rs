@@ -33,12 +33,6 @@ impl Trail {
         self.crossings < 3
     }
 
-    /// Without what is seldom worth its bits.
-    pub fn for_air(self, is_urgent: bool) -> Self {
-        let brought_by = self.brought_by.filter(|_| !is_urgent);
-        Self { nearest: self.nearest.filter(|_| !self.is_short()), brought_by, ..self }
-    }
-
     /// For a bundle that sets out again, or for another target.
     pub fn afresh(self) -> Self {
         Self { crossings: self.crossings.min(1), brought_by: self.brought_by, ..Self::NONE }

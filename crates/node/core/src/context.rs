@@ -28,7 +28,7 @@ impl<D: Disk> Context<'_, D> {
         let journey = journey_of(&bundle);
         self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
             let to = bundle.envelope.to;
-            if self.can_leave(to, journey) {
+            if self.can_leave(to, journey) || self.is_to_be_ferried(to, journey) {
                 return self.custody.take_in(self.now, bundle, || true);
             }
             if self.may_bulk_wait_for_air(&bundle, journey) {
@@ -56,6 +56,14 @@ impl<D: Disk> Context<'_, D> {
         if self.directory.is_attended(bundle.envelope.to) {
             self.changes.unstored.push(bundle);
         }
+    }
+
+    /// Routes count on a relay for a file that is too large to wait in its store. A ferry's links are never up together,
+    /// so such a file passes it by waiting for the next window.
+    fn is_to_be_ferried(&mut self, to: Mailbox, journey: Journey) -> bool {
+        let journey = self.onward(to, journey);
+        self.custody.is_too_large_to_wait(journey.sealed_bytes.into())
+            && self.routes.route(self.now, journey).is_some_and(|step| self.routes.awaits_window(step))
     }
 
     /// No radio takes a text at once. But routes don't know of a store that absent people's mail has filled, and that must

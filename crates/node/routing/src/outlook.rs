@@ -44,6 +44,11 @@ impl Router {
         }
     }
 
+    /// Whether a way begins with a link whose window is closed.
+    pub fn awaits_window(&self, step: Step) -> bool {
+        self.hindrance(step.hop) == Hindrance::Window
+    }
+
     /// Whether a path of unmetered links is up. A node reaches itself.
     pub fn reaches(&self, node: NodeId) -> bool {
         self.reach().get(node.index()) == Some(&true)

@@ -31,6 +31,10 @@ impl Trees {
         Tree { topology, found: &held.0 }
     }
 
+    pub fn bearings(&mut self) -> &mut Bearings {
+        &mut self.1
+    }
+
     pub fn forget(&mut self, is_stale: impl Fn(&Class) -> bool) {
         self.0.retain(|class, _| !is_stale(class));
     }

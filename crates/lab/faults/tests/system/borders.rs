@@ -8,6 +8,8 @@ use harbor_sim::Outcome;
 use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
 
 const SATELLITE: &str = "carrier = 'satellite', rate_bps = 1000000, delay_ms = 30";
+/// Its window is nearly always open, but no county sends mail round by a way that has one.
+const NO_WAY_BACK: &str = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 300, for_s = 295";
 const SETTLED: [&str; 2] = ["unshown=0", "unsettled=0"];
 
 /// One letter for each node's county.
@@ -223,7 +225,7 @@ fn a_node_beyond_a_hop_by_radio_keeps_mail_from_one_neighbour_while_another_floo
 /// The nearer of two ways is through a county that takes mail and keeps it, as its one link is shut for a week.
 fn county_between() -> Story {
     let shut = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 604800, for_s = 30";
-    let near = [(0, 1, WIFI), (1, 2, shut), (2, 3, WIFI)];
+    let near = [(0, 1, NO_WAY_BACK), (1, 2, shut), (2, 3, NO_WAY_BACK)];
     let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
     story("abbcddd", [0, 3], &[&near[..], &far].concat(), &[])
 }
@@ -242,7 +244,7 @@ fn a_county_between_that_is_wiped_or_destroyed_loses_nothing_though_the_sender_h
     // Bob lives beyond that county, or has fled there from Ann's own node.
     for (is_destroyed, home) in [(false, 3), (true, 3), (false, 0), (true, 0)] {
         let hourly = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 3600, for_s = 300";
-        let near = [(0, 1, WIFI), (1, 2, hourly), (2, 3, WIFI)];
+        let near = [(0, 1, NO_WAY_BACK), (1, 2, hourly), (2, 3, NO_WAY_BACK)];
         let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
         let mut story = story("abbcddd", [0, home], &[&near[..], &far].concat(), &[]);
         story.go(10, BOB, 3);

@@ -254,3 +254,17 @@ fn an_older_note_does_not_undo_a_move_that_was_told_by_radio() {
     story.send(51 * HOUR_S + 90, [ANN, BOB], 100);
     story.settles_by(51 * HOUR_S + 600);
 }
+
+#[test]
+fn the_rolls_of_a_whole_countys_evacuees_hold_up_no_text_at_the_border() {
+    let mut story = Story::of_counties("ab", [1, 0], &[(0, 1, WIFI)], &[]);
+    story.crowd = vec![0; 4100];
+    (0..4000).for_each(|count| story.go(10 + u64::from(count) / 40, ResidentId(3 + count), 1));
+    for count in 0..100 {
+        let at_s = 200 + 10 * u64::from(count);
+        story.go(at_s, ResidentId(4003 + count), 1);
+        story.send(at_s, [ANN, BOB], 60);
+    }
+    let outcome = story.play(1300, &["unshown=0", "all_p100_s=5"]);
+    assert_eq!(outcome.summary.drops.get("pushed_back"), None);
+}

@@ -67,6 +67,16 @@ impl Story {
         }
     }
 
+    /// With one letter for each node's county.
+    pub fn of_counties(
+        letters: &str,
+        homes: [u16; 2],
+        links: &[(u16, u16, &str)],
+        channels: &[&[u16]],
+    ) -> Self {
+        Self { counties: letters.chars().map(String::from).collect(), ..Self::new(homes, links, channels) }
+    }
+
     pub fn at(&mut self, at_s: u64, action: Action) {
         self.steps.push(Step { at: Duration::from_secs(at_s), action });
     }

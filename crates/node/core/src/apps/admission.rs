@@ -27,9 +27,6 @@ const BULK_BACKLOG: Duration = Duration::from_secs(1800);
 /// For one file, on all its hops. On a usual modem that is five hours of all its duty.
 const MOST_AIRTIME: Duration = Duration::from_secs(1800);
 
-/// A file must be able to arrive in this time, however long it lives.
-const USUAL_LIFE: Duration = Duration::from_secs(72 * 3600);
-
 /// A file that is kept off the air is copied to its claimants again after this, as repair would by IP.
 const FILE_REST: Duration = Duration::from_secs(900);
 
@@ -248,9 +245,9 @@ impl Apps {
         if places.is_empty() {
             places.push(cx.routes.keeper(cx.now, to.home).unwrap_or(to.home));
         }
-        places
-            .into_iter()
-            .try_fold(Refusal::Invalid, |_, at| refuse_way(cx, at, sealed_bytes, lifetime.pace()))
+        // A bundle's lifetime exceeds the one that was asked for by up to an eighth.
+        let life = lifetime.pace().max(lifetime.duration() / 9 * 8);
+        places.into_iter().try_fold(Refusal::Invalid, |_, at| refuse_way(cx, at, sealed_bytes, life))
     }
 }
 
@@ -258,7 +255,8 @@ impl Apps {
 pub(super) fn estimate_file<D>(cx: &mut Context<D>, home: NodeId, bytes: u32) -> Option<Duration> {
     let target = cx.routes.keeper(cx.now, home).unwrap_or(home);
     let sealed_bytes = bytes.saturating_add(Kind::SEALING_BYTES as u32);
-    if refuse_way(cx, target, sealed_bytes, USUAL_LIFE).is_some() {
+    let life = cx.routes.graph().plan().region.lifetime();
+    if refuse_way(cx, target, sealed_bytes, life).is_some() {
         return None;
     }
     cx.routes.estimate_file(cx.now, target, sealed_bytes)

@@ -2,14 +2,15 @@
 //!
 //! Each county has names of its own for nodes, so a bundle is renamed as it crosses. A border passes residents' mail
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
-//! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Repairs `bypass` the
-//! counties that may have dropped them, and rolls' `repeats` are thinned.
+//! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Mail that waits for
+//! `windows` also tries the ways that are open. Repairs `bypass` the counties that may have dropped them, and rolls' `repeats` are thinned.
 
 mod bypass;
 mod repeats;
 mod shares;
 mod surplus;
 mod ways;
+mod windows;
 
 use std::num::NonZeroU8;
 
@@ -23,9 +24,9 @@ use crate::custody::{Custody, Place};
 use crate::whereabouts;
 pub use bypass::{Doubts, bypass, way_round_by_lot};
 pub use repeats::Repeats;
-pub use shares::Shares;
+pub use shares::{NOTE_BYTE, Shares};
 pub use surplus::Surplus;
-pub use ways::{Ways, turn_to_heir};
+pub use ways::{Ways, send_spare_abroad, turn_to_heir};
 
 /// What one node knows of a border.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,8 +40,14 @@ impl Repeats {
     }
 }
 
-fn roll(Bundle { envelope, route, age }: &Bundle) -> Option<Roll> {
-    let is_refresh = envelope.kind == Kind::Note && route.standing != Standing::Repair && *age < OLDEST;
-    (is_refresh && tells_of_moves(&envelope.sealed))
-        .then(|| (Fingerprint::of(envelope.id()).0, route.target, route.trail))
+/// Whether its shelter will say the same again.
+pub(super) fn is_refresh(Bundle { envelope, route, age }: &Bundle) -> bool {
+    envelope.kind == Kind::Note
+        && route.standing != Standing::Repair
+        && *age < OLDEST
+        && tells_of_moves(&envelope.sealed)
+}
+
+fn roll(bundle @ Bundle { envelope, route, .. }: &Bundle) -> Option<Roll> {
+    is_refresh(bundle).then(|| (Fingerprint::of(envelope.id()).0, route.target, route.trail))
 }

@@ -7,11 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Deferral, Envelope, Instant, Kind, Lane, Standing};
+use harbor_bundle::{Bundle, Deferral, Instant, Kind, Lane, Standing};
+use harbor_carrier::Verdict;
 use harbor_region::CountyCode;
 use harbor_routing::Journey;
 
 use super::Border;
+use super::repeats::is_refresh;
 use crate::context::Context;
 
 /// A neighbour's part of a port is one in this many. Its links divide that, as each could bring any amount.
@@ -30,30 +32,35 @@ const MOST_TEXT_LEAD: Duration = Duration::from_secs(12 * 3600);
 
 /// A note makes work for the node that opens it, and may earn a reply. So a neighbour's are taken at only this pace
 /// for each byte, after a burst that is enough for 4,000 evacuees.
-const NOTE_BYTE: Duration = Duration::from_millis(10);
+pub const NOTE_BYTE: Duration = Duration::from_millis(10);
 const MOST_NOTE_LEAD: Duration = Duration::from_secs(4500);
 
 #[derive(Default)]
 pub struct Shares {
     clocks: BTreeMap<(CountyCode, Lane), Instant>,
-    notes: BTreeMap<CountyCode, Instant>,
+    /// For its news, and for its refreshes.
+    notes: BTreeMap<(CountyCode, bool), Instant>,
 }
 
 /// What a clock will read, if the bundle is taken.
 pub struct Charge((CountyCode, Lane), Instant);
 
 impl Shares {
-    /// False for a note that must wait on the other side.
-    pub fn admits(&mut self, now: Instant, border: Border, envelope: &Envelope) -> bool {
-        if envelope.kind != Kind::Note {
-            return true;
+    /// The verdict on a note that is beyond the neighbour's pace. News waits on the other side. Refreshes would only pile
+    /// up there, so ever more of them are dropped, by lot, which gives each visitor of a long roll her turn.
+    pub fn turn_away<D>(&mut self, cx: &mut Context<D>, border: Border, bundle: &Bundle) -> Option<Verdict> {
+        (bundle.envelope.kind == Kind::Note).then_some(())?;
+        let (now, is_refresh) = (cx.now, is_refresh(bundle));
+        let clock = self.notes.entry((border.theirs, is_refresh)).or_insert(now);
+        let (lead_s, half_s) = ((*clock - now).as_secs(), MOST_NOTE_LEAD.as_secs() / 2);
+        if is_refresh && lead_s > half_s && lead_s - half_s > cx.ties.draw() % half_s {
+            return Some(Verdict::Kept);
         }
-        let clock = self.notes.entry(border.theirs).or_insert(now);
-        let has_room = *clock - now <= MOST_NOTE_LEAD;
-        if has_room {
-            *clock = now.max(*clock) + NOTE_BYTE * envelope.sealed.len() as u32;
+        if *clock - now > MOST_NOTE_LEAD {
+            return Some(Verdict::Full);
         }
-        has_room
+        *clock = now.max(*clock) + NOTE_BYTE * bundle.envelope.sealed.len() as u32;
+        None
     }
 
     /// `None` if it needs no air here.

@@ -9,6 +9,7 @@ use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
+use super::windows::Windows;
 use crate::context::Context;
 use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage};
 use crate::transit::journey;
@@ -27,6 +28,7 @@ pub struct Ways {
     /// Those that are queued for another guest than the usual one.
     pinned: BTreeMap<(Key, u32), NodeId>,
     doubted_fiber: bool,
+    pub windows: Windows,
 }
 
 impl Ways {
@@ -40,11 +42,18 @@ impl Ways {
     ) -> Result<Journey, Duration> {
         let usual =
             journey.target.is_abroad().then(|| cx.routes.exit(cx.now, journey, Trail::NONE)).flatten();
-        let Some(usual) = usual else { return Ok(journey) };
+        let Some(usual) = usual else {
+            let Some((guest, trail)) = cx.routes.way_back(cx.now, journey, entry.trail) else {
+                return Ok(journey);
+            };
+            cx.custody.set_trail(key, trail);
+            return Ok(Journey { target: guest, ..journey });
+        };
         let most_crossings = SPARE_CROSSINGS + 2 * cx.routes.graph().plan().region.counties().len();
         let may_cross = entry.trail.crossings < most_crossings.try_into().unwrap_or(u8::MAX);
         if let Some(exit) = cx.routes.exit(cx.now, journey, entry.trail).filter(|_| may_cross) {
             self.lost.remove(&(key, entry.fingerprint));
+            let exit = self.windows.steer(cx, key, entry, exit);
             cx.custody.set_trail(key, exit.trail);
             // The router's queues know no trails, and may move a bundle to any exit that becomes the usual one.
             if exit.guest == usual.guest {
@@ -76,6 +85,9 @@ impl Ways {
         {
             return Course { target: course.target.seen_from(code), ..course };
         }
+        if let Some(home) = senders_home(cx, key, entry, course) {
+            return Course::to(home, Stage::Hinted);
+        }
         if self.lost.get(&(key, entry.fingerprint)).is_none_or(|&until| cx.now < until) {
             return course;
         }
@@ -102,6 +114,7 @@ impl Ways {
 
     /// After a change of routes. When the fiber is back, the mail that waits here counts on it again.
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.windows.review(cx);
         self.pinned.retain(|&(key, whose), &mut guest| {
             let is_queued = |it: &Entry| it.fingerprint.0 == whose && matches!(it.place, Place::Leaving(_));
             let Some(entry) = cx.custody.index.get(key).filter(is_queued) else { return false };
@@ -128,9 +141,18 @@ impl Ways {
     pub fn shrink<D>(&mut self, now: Instant, custody: &Custody<D>) {
         let is_leaving = |it: Entry| matches!(it.place, Place::Leaving(_));
         self.pinned.retain(|&(key, _), _| custody.index.get(key).is_some_and(is_leaving));
+        self.windows.shrink(custody);
         self.lost.retain(|_, until| now < *until + RESTS[1]);
         self.lost.shrink_to(2 * self.lost.len());
     }
+}
+
+/// An evacuee's own county may have a treaty that her host lacks. Her mail for that county goes by way of her home, as its
+/// mail for her does.
+fn senders_home<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, course: Course) -> Option<NodeId> {
+    let is_unknown = [course.target, entry.to.home].iter().all(|&node| cx.routes.is_beyond_treaties(node));
+    let sender = (entry.is_own() && is_unknown).then(|| cx.custody.read(key).ok()?.sender)??;
+    Some(cx.directory.get(sender)?.home).filter(|&home| home.is_abroad() && cx.routes.has_route(cx.now, home))
 }
 
 /// For a bundle that goes to an heir, as this target has no route.
@@ -145,17 +167,30 @@ pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, t
 }
 
 /// The county may only be cut in two, so a spare goes round by a neighbour, unless this is one.
-fn send_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, target: NodeId) -> Option<Key> {
+fn send_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, target: NodeId) -> Option<()> {
     let code = cx.routes.graph().plan().region.code()?;
     (!entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
-    let node = cx.routes.way_round(cx.now, target, entry.to.home)?;
+    let doors = cx.routes.doors_to(cx.now, target);
+    for node in cx.routes.way_round(cx.now, target, entry.to.home).map_or(doors, |node| vec![node]) {
+        let stage = if node.seen_from(code) == target { entry.course.stage } else { Stage::Open };
+        send_spare_abroad(cx, key, entry, Course::to(node, stage))?;
+    }
+    Some(())
+}
+
+/// `None` if no border would pass it, or there is no room.
+pub fn send_spare_abroad<D: Disk>(
+    cx: &mut Context<D>,
+    key: Key,
+    entry: &Entry,
+    course: Course,
+) -> Option<Key> {
     let bundle = cx.custody.peek(cx.now, key)?;
     let may_cross = match entry.role {
         Role::Note => crosses_borders(&bundle.envelope.sealed),
         // A call moves on to another desk by itself.
         _ => Call::of(&bundle.envelope).is_none(),
     };
-    let stage = if node.seen_from(code) == target { entry.course.stage } else { Stage::Open };
-    let route = Route { trail: entry.trail.afresh(), ..Course::to(node, stage).onto(bundle.route) };
+    let route = Route { trail: entry.trail.afresh(), ..course.onto(bundle.route) };
     may_cross.then(|| cx.take_in(Bundle { route, ..bundle }))?.inspect(|_| cx.tally.count("sent_round"))
 }

@@ -357,6 +357,14 @@ impl<D: Disk> Custody<D> {
             && self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + fresh + (further - fresh) / 4
     }
 
+    /// Whether a large file would be past bulk's part of the store, were no other file here.
+    pub fn is_too_large_to_wait(&self, sealed_bytes: u64) -> bool {
+        is_file(sealed_bytes)
+            && self.percent_full_without(self.destinations.file_bytes, sealed_bytes)
+                >= Claim::Bulk.full_percent()
+            && sealed_bytes > self.largest_file_bytes() / 2
+    }
+
     pub fn passes_alone(&self, sealed_bytes: u64) -> bool {
         is_file(sealed_bytes) && self.percent_full_with(sealed_bytes) >= PASSING_FILES_PERCENT
     }

@@ -60,7 +60,9 @@ impl Transit {
                 }) {
                     self.shadows.keep(cx, hop, key, &entry);
                 }
-                if self.doubts.send_again(cx, key, &entry).is_none() {
+                if !self.ways.windows.keeps(cx, key, &entry, hop)
+                    && self.doubts.send_again(cx, key, &entry).is_none()
+                {
                     cx.custody.let_go(cx.now, key, &entry);
                 }
                 return;
@@ -91,9 +93,9 @@ impl Transit {
             cx.tally.drop(if is_expired { "expired" } else { "oversized" });
             return Some(Verdict::Kept);
         }
-        if border.is_some_and(|border| !self.shares.admits(now, border, &bundle.envelope)) {
-            cx.tally.drop("pushed_back");
-            return Some(Verdict::Full);
+        if let Some(verdict) = border.and_then(|border| self.shares.turn_away(cx, border, &bundle)) {
+            cx.tally.drop(if verdict == Verdict::Full { "pushed_back" } else { "repeated_roll" });
+            return Some(verdict);
         }
         if let Some(hop) = came_by {
             cx.routes.handle_arrival(now, hop.from, bundle.route.overland);

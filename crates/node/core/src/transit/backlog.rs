@@ -80,7 +80,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
         };
         bundle.route.budget = budget;
         if self.cx.routes.graph().is_metered(hop.from) {
-            bundle.route.trail = bundle.route.trail.for_air(bundle.lane().is_urgent());
+            bundle.route.trail = self.cx.routes.trail_for_air(hop, &bundle);
         }
         Border::of(self.cx.routes.graph(), hop).inspect(|border| border.export(&mut bundle));
         Some(bundle)

@@ -147,9 +147,13 @@ impl Whereabouts {
         is_worth_keeping && envelope.to.hint == 0 && envelope.to.home != cx.me
     }
 
-    /// Reads notes that are bound for another node. True if they are a batch for a keeper.
+    /// Reads notes that are bound for another node. True if they are for a keeper, and worth passing on.
     pub(super) fn overhear<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
-        self.open_batch(cx, envelope.to.home, &envelope.sealed, false).is_some() && envelope.to.hint == 0
+        let is_news = match abroad::tells_of_moves(&envelope.sealed) {
+            true => self.open_from_abroad(cx, envelope) == Some(true),
+            false => self.open_batch(cx, envelope.to.home, &envelope.sealed, false).is_some(),
+        };
+        is_news && envelope.to.hint == 0
     }
 
     /// Reads notes in the store that have reached their node, which are discarded unless they are kept.

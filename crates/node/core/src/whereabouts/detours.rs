@@ -6,14 +6,16 @@
 
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Bundle, Call, Deferral, Kind, Lane, Route, Standing};
 use harbor_region::NodeId;
-use harbor_routing::{Hindrance, Journey};
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
 use super::batches::pass_on;
 use crate::apps::is_spare;
+use crate::border::send_spare_abroad;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
@@ -94,9 +96,7 @@ pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) {
 fn awaits_window<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     cx.routes.graph().has_windows() && {
         let journey = journey(cx, key, entry);
-        cx.routes
-            .route(cx.now, journey)
-            .is_some_and(|step| cx.routes.hindrance(step.hop) == Hindrance::Window)
+        cx.routes.route(cx.now, journey).is_some_and(|step| cx.routes.awaits_window(step))
     }
 }
 
@@ -129,8 +129,8 @@ fn is_near<D>(cx: &mut Context<D>, entry: &Entry, node: NodeId) -> bool {
     cx.routes.reaches(node) && !is_barred(cx, entry, node)
 }
 
-/// Sends a spare to each claimant whom IP reaches, if it doesn't reach the target, and to each whom the air reaches, if
-/// the target is behind a window. True if any went.
+/// Sends a spare to each claimant whom IP reaches, if it doesn't reach the target, and to each whom the air or a border
+/// reaches, if the target is behind a window. True if any went.
 pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     let target = entry.course.target;
     if entry.role == Role::Note || entry.course.stage == Stage::Copy || is_near(cx, entry, target) {
@@ -138,9 +138,14 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
     }
     let mut places: Vec<_> = cx.directory.claimants(entry.to).map(|claimant| claimant.at).collect();
     let journey = journey(cx, key, entry);
-    let is_worth_air =
-        !places.is_empty() && entry.lane != Lane::Bulk && has_window(cx, journey, target) == Some(true);
-    places.retain(|&at| is_worth_air && has_window(cx, journey, at) == Some(false) || is_near(cx, entry, at));
+    let is_behind_window = !places.is_empty() && has_window(cx, journey, target) == Some(true);
+    places.retain(|&at| {
+        is_near(cx, entry, at)
+            || is_behind_window
+                && has_window(cx, journey, at) == Some(false)
+                && (entry.lane != Lane::Bulk
+                    || at.is_abroad() && cx.routes.outlook(cx.now, at) == Outlook::Fast)
+    });
     let bundle = (!places.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten();
     // A call moves on to another desk by itself.
     let Some(bundle) = bundle.filter(|bundle| Call::of(&bundle.envelope).is_none()) else { return false };
@@ -173,11 +178,19 @@ pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Op
     let code = cx.routes.graph().plan().region.code()?;
     (entry.role != Role::Note && !entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
     for claimant in Vec::from_iter(cx.directory.claimants(entry.to)) {
-        let Some(place) = cx.routes.name_in_other_part(cx.now, claimant.at) else { continue };
-        let mut bundle = cx.custody.peek(cx.now, key).filter(|it| Call::of(&it.envelope).is_none())?;
-        bundle.route.trail = entry.trail.afresh();
-        cx.take_in(spare(&bundle, place))?;
-        cx.tally.count("sent_round");
+        if let Some(place) = cx.routes.name_in_other_part(cx.now, claimant.at) {
+            let mut bundle = cx.custody.peek(cx.now, key).filter(|it| Call::of(&it.envelope).is_none())?;
+            bundle.route.trail = entry.trail.afresh();
+            cx.take_in(spare(&bundle, place))?;
+            cx.tally.count("sent_round");
+        } else {
+            let doors = cx.routes.doors_to(cx.now, claimant.at).into_iter();
+            if doors.filter_map(|it| send_spare_abroad(cx, key, entry, Course::to(it, Stage::Open))).count()
+                == 0
+            {
+                continue;
+            }
+        }
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
     }
     Some(())

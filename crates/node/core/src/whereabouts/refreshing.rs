@@ -9,10 +9,11 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_bundle::app::Outlook;
 use harbor_carrier::Due;
-use harbor_region::NodeId;
+use harbor_region::{CountyCode, NodeId};
 
 use super::announcing::DOUBT;
 use super::batches::is_staying;
+use crate::border::NOTE_BYTE;
 use crate::context::Context;
 use crate::custody::Sender;
 
@@ -23,6 +24,8 @@ const WATCH_EVERY: Duration = Duration::from_secs(30);
 const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
 /// Nothing tells of a change of keeper in another county, so the wait is at most this: over IP, and otherwise.
 const REFRESHES_ABROAD: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
+/// What a visitor takes in a roll, and in proofs. A long roll is repeated no faster than a border takes it.
+const VISITOR_BYTES: [u32; 2] = [24, 110];
 /// A county between may pass nothing on, so a refresh also goes round one this often.
 const BYPASS_EVERY: Duration = Duration::from_secs(2 * 3600);
 
@@ -40,6 +43,8 @@ pub struct Refreshes {
     /// The homes that have visitors here.
     homes: BTreeMap<NodeId, Refresh>,
     next_watch: Instant,
+    /// By the homes' county, when a border will have taken their last refreshes.
+    taken_at: BTreeMap<Option<CountyCode>, Instant>,
 }
 
 struct Refresh {
@@ -127,7 +132,8 @@ impl Refreshes {
             }
             if let Some(keeper) = keeper.filter(|keeper| keeper.is_abroad()) {
                 let is_slow = cx.routes.outlook(cx.now, keeper) != Outlook::Fast;
-                refresh.due = refresh.due.min(cx.now + REFRESHES_ABROAD[usize::from(is_slow)]);
+                let taken_at = self.taken_at.get(&home.county()).copied().unwrap_or_default();
+                refresh.due = refresh.due.min(taken_at.max(cx.now + REFRESHES_ABROAD[usize::from(is_slow)]));
             }
             let before = std::mem::replace(&mut refresh.keeper, keeper);
             let (is_due, mut news_from) = (refresh.due <= cx.now && is_idle && !refresh.can_wait(cx), None);
@@ -160,6 +166,11 @@ impl Refreshes {
                 also_by_bypass,
             }));
             homes_left.insert(resident.home);
+            if let Some(keeper) = self.homes[&resident.home].keeper.filter(|it| is_due && it.is_abroad()) {
+                let bytes = VISITOR_BYTES[usize::from(keeper.county() != resident.home.county())];
+                let taken_at = self.taken_at.entry(resident.home.county()).or_default();
+                *taken_at = (cx.now.max(*taken_at) + NOTE_BYTE * bytes).min(cx.now + REFRESHES_ABROAD[1]);
+            }
         }
         self.homes.retain(|home, _| !due.contains_key(home) || homes_left.contains(home));
         visitors

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod astray;
+mod borders;
 mod calls;
 mod clock;
 mod custody;

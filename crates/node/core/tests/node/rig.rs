@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use harbor_bundle::app::{Attach, Delivery, Packet, Refusal, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Delivery, Packet, Refusal, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, Lifetime, ResidentKey, Whereabouts};
-use harbor_region::{LinkId, NodeId, NodeKeys, Plan, Region};
+use harbor_region::{Division, LinkId, NodeId, NodeKeys, OperatorKey, Plan, Region};
 use harbor_stack::Atlas;
 use harbor_stack::{AppConnection, Config, Input, Output, Stack, Status};
 use harbor_store::MemoryDisk;
@@ -39,6 +39,8 @@ pub struct Rig {
     pub now: Instant,
     pub plan: Arc<Plan>,
     keys: Vec<NodeKeys>,
+    /// With several counties, `plan` is the whole map, and each node starts on its own county's.
+    pub division: Option<Division>,
     nodes: Vec<Option<Stack<MemoryDisk>>>,
     boots: Vec<u8>,
     /// Inputs on their way to one boot of one node.
@@ -104,11 +106,23 @@ impl Rig {
     /// Every node is up, and every link too.
     pub fn new(region: Region) -> Self {
         let (plan, keys) = Plan::with_seeded_keys(region, 1);
+        Self::with(plan, keys, None)
+    }
+
+    /// With one letter for each node's county.
+    pub fn counties(region: Region, letters: &str) -> Self {
+        let names = Vec::from_iter(letters.chars().map(String::from));
+        let division = Division::new(region.clone(), &names, 1, |part| OperatorKey::new([part as u8; 32]));
+        Self::with(Plan::unkeyed(region), division.keys.clone(), Some(division))
+    }
+
+    fn with(plan: Plan, keys: Vec<NodeKeys>, division: Option<Division>) -> Self {
         let count = keys.len();
         let mut rig = Self {
             now: Instant::ZERO,
             plan: Arc::new(plan),
             keys,
+            division,
             nodes: (0..count).map(|_| None).collect(),
             boots: vec![0; count],
             pending: VecDeque::new(),
@@ -131,10 +145,13 @@ impl Rig {
 
     pub fn start(&mut self, node: usize, disk: MemoryDisk) {
         self.boots[node] += 1;
+        let id = NodeId::at(node);
+        let (plan, id) =
+            self.division.as_ref().map_or((&self.plan, id), |it| (&it.part_of(id).plan, it.seat(id).id));
         let config = Config {
-            plan: self.plan.clone(),
-            atlas: Arc::new(Atlas::new(&self.plan)),
-            id: NodeId::at(node),
+            plan: plan.clone(),
+            atlas: Arc::new(Atlas::new(plan)),
+            id,
             keys: self.keys[node].clone(),
             seed: std::array::from_fn(|place| [node as u8, self.boots[node]][place % 2]),
             foreign_links: Vec::new(),
@@ -247,7 +264,8 @@ impl Rig {
             }
             Output::Stream(stream::Output::Dial(link)) => {
                 let connection = Connection(self.connections.len() as u64);
-                self.connections.insert(connection, link);
+                let part = self.division.as_ref().map(|it| it.part_of(NodeId::at(node)));
+                self.connections.insert(connection, part.map_or(link, |it| it.links[link.index()]));
                 if self.pipe(node, connection, stream::Input::Opened { connection, dialled: None }) {
                     self.give(node, Input::Stream(stream::Input::Opened { connection, dialled: Some(link) }));
                 }
@@ -333,6 +351,11 @@ impl Rig {
         let answer = match (&word, app.manner) {
             (_, Manner::Silent) => None,
             (ToApp::Challenge(challenge), _) => {
+                let host = self.division.as_ref().and_then(|it| it.part_of(NodeId::at(node)).code());
+                let node = host
+                    .filter(|_| app.home.is_abroad())
+                    .map_or(challenge.node, |it| challenge.node.in_county(it));
+                let challenge = Challenge { node, ..*challenge };
                 let last = app.note.map_or(app.home, |note| note.at);
                 let previous = (last != challenge.node).then_some(last);
                 if previous.is_some() {

@@ -15,6 +15,8 @@ const FUNNEL: u32 = RADIO_HOP * 7 / 10;
 const CUT_FIBER: u32 = 256 * RADIO_HOP;
 /// For each step inside a target's county once that has proved to be in pieces, so that mail enters it close by.
 const BROKEN: u32 = 16 * RADIO_HOP;
+/// A border that only one side states, and that is tried after any usual way.
+const UNCONFIRMED: u32 = 64 * RADIO_HOP;
 /// A county may have ways that its sketch lacks, and at worst has an heir. So any part of it is better than none.
 const UNCHARTED: u32 = 256 * CUT_FIBER;
 pub const NO_WAY: u32 = u32::MAX;
@@ -36,6 +38,10 @@ pub struct Chart {
     sketches: BTreeMap<CountyCode, (District, Sketch)>,
     county_of: Vec<CountyCode>,
     ties: Vec<Vec<(District, Bond)>>,
+    /// What it costs more to cross a border that only one side states, from one district to the other. `None` if no mail may.
+    tolls: BTreeMap<(District, District, Bond), Option<u32>>,
+    /// By its full name, each node at a border, and the districts on the other side.
+    facing: BTreeSet<(NodeId, District)>,
     pub gates: Vec<Gate>,
 }
 
@@ -50,8 +56,8 @@ pub struct Gate {
 impl Chart {
     pub fn new(plan: &Plan) -> Option<Self> {
         let (region, code) = (&plan.region, plan.region.code()?);
-        let (sketches, county_of, ties, gates) = Default::default();
-        let mut chart = Self { code, sketches, county_of, ties, gates };
+        let (sketches, county_of, ties, tolls, facing, gates) = Default::default();
+        let mut chart = Self { code, sketches, county_of, ties, tolls, facing, gates };
         let others =
             region.counties().iter().filter(|it| it.code != code).map(|it| (it.code, it.sketch.clone()));
         for (county, sketch) in [(code, Sketch::of(region))].into_iter().chain(others) {
@@ -71,24 +77,39 @@ impl Chart {
         Some(chart)
     }
 
-    /// This county's borders are as its own plan says. Any other counts only if both sides state it, so no county can
-    /// draw mail by claiming one.
+    /// This county's borders are as its own plan says. One of any other's two sketches may be older than that border. A
+    /// county's word is enough for mail that enters it there. For mail that leaves it, it counts only where no borders that
+    /// both sides state join the two counties, so no county can draw mail from a way that is known.
     fn join(&mut self) {
         let mut stated = BTreeSet::new();
         for (&county, (first, sketch)) in &self.sketches {
             for tie in sketch.ties.iter().filter(|tie| usize::from(tie.district) < sketch.districts()) {
                 let to = self.district_of(tie.to.in_county(county));
                 stated.extend(to.map(|to| (first + usize::from(tie.district), to, tie.by)));
+                self.facing.extend(tie.to.is_abroad().then_some((tie.to, first + usize::from(tie.district))));
             }
         }
-        let mut ties = vec![BTreeSet::new(); self.county_of.len()];
-        for &(from, to, by) in &stated {
-            if [self.code, self.county_of[to]].contains(&self.county_of[from])
-                || stated.contains(&(to, from, by))
-            {
-                ties[from].insert((to, by));
-                ties[to].insert((from, by));
+        let county_of = &self.county_of;
+        let (sure, mut unsure): (Vec<_>, Vec<_>) = stated.iter().copied().partition(|&(from, to, by)| {
+            [self.code, county_of[to]].contains(&county_of[from]) || stated.contains(&(to, from, by))
+        });
+        unsure.retain(|&(_, to, _)| county_of[to] != self.code);
+        let mut blocs = BTreeMap::from_iter(self.sketches.keys().map(|&county| (county, county)));
+        for &(from, to, _) in &sure {
+            let [one, other] = [from, to].map(|district| blocs[&county_of[district]]);
+            if one != other {
+                blocs.values_mut().filter(|bloc| **bloc == other).for_each(|bloc| *bloc = one);
             }
+        }
+        for &(from, to, by) in &unsure {
+            let is_needed = blocs[&county_of[from]] != blocs[&county_of[to]];
+            self.tolls.insert((to, from, by), Some(if is_needed { 0 } else { UNCONFIRMED }));
+            self.tolls.insert((from, to, by), is_needed.then_some(UNCONFIRMED));
+        }
+        let mut ties = vec![BTreeSet::new(); county_of.len()];
+        for (from, to, by) in sure.into_iter().chain(unsure) {
+            ties[from].insert((to, by));
+            ties[to].insert((from, by));
         }
         self.ties = ties.into_iter().map(Vec::from_iter).collect();
         self.sketches.values_mut().for_each(|(_, sketch)| sketch.ties = Vec::new());
@@ -97,6 +118,20 @@ impl Chart {
     pub fn district_of(&self, node: NodeId) -> Option<District> {
         let (first, sketch) = self.sketches.get(&node.county().unwrap_or(self.code))?;
         Some(first + usize::from(sketch.district_of(node.number())))
+    }
+
+    /// If a node's own county has turned a bundle back, the districts across that node's borders that it may still pass.
+    pub fn facing(&self, node: NodeId, trail: Trail) -> impl Iterator<Item = District> {
+        let is_dead_end = move |county| trail.dead_ends.contains(&Some(county));
+        let all = node
+            .county()
+            .is_some_and(is_dead_end)
+            .then(|| self.facing.range((node, 0)..(node, District::MAX)));
+        all.into_iter().flatten().map(|it| it.1).filter(move |&it| !is_dead_end(self.county_of[it]))
+    }
+
+    fn toll(&self, from: District, to: District, by: Bond) -> Option<u32> {
+        self.tolls.get(&(from, to, by)).copied().unwrap_or(Some(0))
     }
 
     pub fn is_unlinked(&self, node: NodeId) -> bool {
@@ -137,7 +172,8 @@ impl Chart {
                     county if county == self.county_of[target] => BROKEN,
                     _ => continue,
                 };
-                reach(next, is_outlying, self.length(next, by, trail) + toll);
+                let Some(doubt) = self.toll(next, district, by) else { continue };
+                reach(next, is_outlying, self.length(next, by, trail) + toll + doubt);
             }
         }
         distances
@@ -166,15 +202,14 @@ impl Chart {
     pub fn counties_between(&self, from: District, target: District, trail: Trail) -> Vec<CountyCode> {
         let distances = self.distances(target, trail);
         let way = std::iter::successors(Some(from), |&here| {
-            let is_nearer =
-                |tie: &&(District, Bond)| distances[tie.0].from_gateways < distances[here].from_gateways;
+            let is_nearer = |&&(next, by): &&(District, Bond)| {
+                distances[next].from_gateways < distances[here].from_gateways
+                    && self.toll(here, next, by).is_some()
+            };
             let by_way_of = |&&(next, by): &&(District, Bond)| {
                 let Distance { from_gateways, from_outlying } = distances[next];
-                self.length(here, by, trail).saturating_add(if by == Bond::Radio {
-                    from_outlying
-                } else {
-                    from_gateways
-                })
+                (self.length(here, by, trail) + self.toll(here, next, by).unwrap_or(0))
+                    .saturating_add(if by == Bond::Radio { from_outlying } else { from_gateways })
             };
             self.ties[here].iter().filter(is_nearer).min_by_key(by_way_of).map(|tie| tie.0)
         });

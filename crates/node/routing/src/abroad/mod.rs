@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Trail};
+use harbor_bundle::{Bundle, Instant, Route, Trail};
 use harbor_region::{CountyCode, NodeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ const USUAL_HOP: Duration = Duration::from_millis(350);
 const USUAL_HOP_COST: u64 = 3_500_000;
 /// Guests whose costs are within this part of a hop share the mail, as their loads are not known.
 const TIE_PARTS: u64 = 4;
+/// Mail that a guest refuses sets out for a window this long before it opens.
+const BOARDING: Duration = Duration::from_secs(300);
 /// Each has a distance for every gate.
 const MOST_BEARINGS: usize = 1024;
 
@@ -51,18 +53,19 @@ pub struct Exit {
     /// With what this county adds to it.
     pub trail: Trail,
     /// The way to the guest. Its wait is for the whole journey.
-    pub(crate) step: Step,
+    pub step: Step,
     /// Links should carry it to its target's district.
     pub is_by_ip: bool,
     /// And to the target itself.
     pub is_fast: bool,
     /// It is not blocked, doubtful or refused, and passes no failing disk.
-    is_open: bool,
+    pub is_open: bool,
 }
 
 /// How far some district is.
 struct Bearing {
-    from_here: u32,
+    /// From each of this county's districts.
+    from_own: Box<[u32]>,
     from_gates: Box<[Distance]>,
 }
 
@@ -103,8 +106,14 @@ impl Approaches {
         Self { gates: gates.collect(), ..approaches }
     }
 
+    /// A guest may have refused only some mail, so it is tried until another's window is about to open.
     fn cost(&self, tree: &Tree, guest: NodeId) -> Option<u64> {
-        Some(tree.cost(guest)? + if self.refusing.contains(&guest) { BLOCKED } else { 0 })
+        let is_shut = || tree.step(guest).is_some_and(|step| step.has_window && step.wait > BOARDING);
+        let penalty = match self.refusing.is_empty() {
+            true => 0,
+            false => BLOCKED * (u64::from(self.refusing.contains(&guest)) + 2 * u64::from(is_shut())),
+        };
+        Some(tree.cost(guest)? + penalty)
     }
 }
 
@@ -151,11 +160,21 @@ impl Choice<'_> {
         })
     }
 
-    fn cheapest(&mut self, target: NodeId, mut trail: Trail) -> Option<Exit> {
+    /// A county that has turned a bundle back is in parts, and a district may be too. So one for a node at its border
+    /// makes for the far side of that very border.
+    fn cheapest(&mut self, target: NodeId, trail: Trail) -> Option<Exit> {
+        let chart = self.chart;
+        let by_its_border = chart
+            .facing(target, trail)
+            .find_map(|district| self.towards(district, target, trail).filter(|exit| exit.is_open));
+        by_its_border.or_else(|| self.towards(chart.district_of(target)?, target, trail))
+    }
+
+    fn towards(&mut self, district: District, target: NodeId, mut trail: Trail) -> Option<Exit> {
         let Self { topology, chart, tree, approaches, .. } = *self;
-        let district = chart.district_of(target)?;
-        let bearing = self.bearings.of(chart, chart.district_of(topology.me)?, district, trail);
-        let nearest = trail.nearest.map_or(NO_WAY, NonZero::get).min(bearing.from_here);
+        let bearing = self.bearings.of(chart, district, trail);
+        let from_here = bearing.from_own[chart.district_of(topology.me)?];
+        let nearest = trail.nearest.map_or(NO_WAY, NonZero::get).min(from_here);
         let limit = if trail.dead_ends.contains(&Some(chart.code)) { NO_WAY } else { nearest };
         trail.nearest = NonZero::new(limit).filter(|_| limit != NO_WAY);
         let gates = chart.gates.iter().zip(&approaches.gates).zip(&bearing.from_gates);
@@ -188,7 +207,7 @@ impl Choice<'_> {
 }
 
 impl Bearings {
-    fn of(&mut self, chart: &Chart, here: District, target: District, trail: Trail) -> &Bearing {
+    fn of(&mut self, chart: &Chart, target: District, trail: Trail) -> &Bearing {
         if self.0.len() > MOST_BEARINGS {
             self.0.clear();
         }
@@ -197,7 +216,8 @@ impl Bearings {
             .or_insert_with(|| {
                 let distances = chart.distances(target, trail);
                 let from_gates = chart.gates.iter().map(|gate| distances[gate.district]).collect();
-                Bearing { from_here: distances[here].from_gateways, from_gates }
+                let from_own = distances[..chart.own_districts()].iter().map(|it| it.from_gateways).collect();
+                Bearing { from_own, from_gates }
             })
     }
 }
@@ -207,6 +227,44 @@ impl Router {
     pub fn exit(&mut self, now: Instant, journey: Journey, trail: Trail) -> Option<Exit> {
         self.absorb(now);
         self.trees.exit(now, &self.topology, journey, Terms::Priced, trail)
+    }
+
+    /// For a bundle from a neighbour, whose target is in a county that no treaty of this one names. The neighbour may
+    /// have another way, so it gets the bundle back. If it has been forgotten, any neighbour does.
+    pub fn way_back(&mut self, now: Instant, journey: Journey, trail: Trail) -> Option<(NodeId, Trail)> {
+        let graph = self.graph().clone();
+        let region = &graph.plan.region;
+        (trail.is_imported() && self.is_beyond_treaties(journey.target)).then_some(())?;
+        let trail = Trail { nearest: None, ..trail.with_dead_end(region.code()?)? };
+        let bringer = trail.brought_by.and_then(|row| region.counties().get(usize::from(row.get()) - 1));
+        let guests = region.guests().iter().filter(|guest| !trail.dead_ends.contains(&guest.name.county()));
+        let ways = guests.filter_map(|guest| {
+            let step = self.route(now, Journey { target: guest.node, ..journey })?;
+            Some((guest.name.county() != bringer.map(|it| it.code), step.is_blocked, step.wait, guest.node))
+        });
+        Some((ways.min()?.3, trail))
+    }
+
+    /// Whether a node is in a county that this one has no treaty with.
+    pub fn is_beyond_treaties(&self, node: NodeId) -> bool {
+        self.graph().chart.as_ref().is_some_and(|chart| node.is_abroad() && chart.district_of(node).is_none())
+    }
+
+    /// A bundle's trail without what is not worth its bits on this hop by radio. The next node of this county needs the
+    /// least distance only if its own is greater, and no loop across borders is short.
+    pub fn trail_for_air(&mut self, hop: Hop, bundle: &Bundle) -> Trail {
+        let (graph, Route { target, trail, .. }) = (&self.topology.graph, &bundle.route);
+        let mut from_next = || {
+            let chart =
+                graph.chart.as_ref().filter(|chart| chart.facing(*target, *trail).next().is_none())?;
+            let bearing = self.trees.bearings().of(chart, chart.district_of(*target)?, *trail);
+            Some(bearing.from_own[chart.district_of(graph.port(hop.to).node)?])
+        };
+        let nearest = trail.nearest.filter(|nearest| match graph.crosses_border(hop) {
+            true => !trail.is_short(),
+            false => target.is_abroad() && from_next().is_none_or(|distance| distance > nearest.get()),
+        });
+        Trail { nearest, brought_by: trail.brought_by.filter(|_| !bundle.lane().is_urgent()), ..*trail }
     }
 
     /// An open way that leaves a county out.

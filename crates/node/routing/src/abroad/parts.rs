@@ -1,11 +1,16 @@
 //! The parts of this county that no route reaches, and that a neighbour may.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
 use harbor_bundle::Instant;
 use harbor_bundle::app::Outlook;
 use harbor_region::{Bond, NodeId};
 
 use super::chart::Chart;
 use crate::Router;
+
+/// Any of them may be what has failed, and each costs a spare.
+const MOST_DOORS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
@@ -17,8 +22,12 @@ enum Part {
     Beyond,
 }
 
-/// By district, as of one of the router's epochs.
-pub(crate) struct Parts(u64, Vec<Part>);
+/// As of one of the router's epochs.
+pub(crate) struct Parts {
+    epoch: u64,
+    districts: Vec<Part>,
+    doors: BTreeMap<NodeId, Vec<NodeId>>,
+}
 
 fn parts(chart: &Chart, reached: impl Iterator<Item = NodeId>) -> Vec<Part> {
     let own = chart.own_districts();
@@ -61,15 +70,45 @@ impl Router {
         .then_some(name)
     }
 
+    /// For a node with no route, in a district that may itself be cut in two: the full names of the nearest nodes at
+    /// borders that may be in its part. One that a radio of this part should hear has probably failed, and joins nothing.
+    pub fn doors_to(&mut self, now: Instant, node: NodeId) -> Vec<NodeId> {
+        if self.part(now, node).is_none_or(|part| part == Part::Beyond) || self.has_route(now, node) {
+            return Vec::new();
+        }
+        if let Some(doors) = self.parts.as_ref().and_then(|parts| parts.doors.get(&node)) {
+            return doors.clone();
+        }
+        let graph = self.graph().clone();
+        let (mut seen, mut open, mut doors) = (BTreeSet::from([node]), VecDeque::from([node]), Vec::new());
+        while let Some(here) = open.pop_front().filter(|_| doors.len() < MOST_DOORS) {
+            let ports = graph.ports_of(here).iter().flat_map(|&port| graph.neighbours(port));
+            let peers = ports.map(|port| (graph.port(port).node, graph.is_metered(port)));
+            let (guests, own): (Vec<_>, Vec<_>) =
+                peers.filter(|it| !graph.ports_of(it.0).is_empty()).partition(|it| graph.is_guest(it.0));
+            if own.iter().any(|&(peer, is_by_air)| is_by_air && self.has_route(now, peer)) {
+                continue;
+            }
+            let name =
+                graph.plan.region.code().filter(|_| !guests.is_empty()).map(|code| here.in_county(code));
+            doors.extend(name.filter(|&name| self.has_route(now, name)));
+            open.extend(
+                own.into_iter().map(|it| it.0).filter(|&it| seen.insert(it) && !self.has_route(now, it)),
+            );
+        }
+        self.parts.iter_mut().for_each(|parts| _ = parts.doors.insert(node, doors.clone()));
+        doors
+    }
+
     fn part(&mut self, now: Instant, node: NodeId) -> Option<Part> {
         let graph = self.graph().clone();
         let chart = graph.chart.as_ref().filter(|_| graph.plan.key(node).is_some())?;
         self.absorb(now);
-        if self.parts.as_ref().is_none_or(|Parts(epoch, _)| *epoch != self.epoch()) {
+        if self.parts.as_ref().is_none_or(|parts| parts.epoch != self.epoch()) {
             let own = graph.plan.region.node_ids().filter(|&node| !graph.is_guest(node));
-            let parts = parts(chart, own.filter(|&node| self.has_route(now, node)));
-            self.parts = Some(Parts(self.epoch(), parts));
+            let districts = parts(chart, own.filter(|&node| self.has_route(now, node)));
+            self.parts = Some(Parts { epoch: self.epoch(), districts, doors: BTreeMap::new() });
         }
-        self.parts.as_ref()?.1.get(chart.district_of(node)?).copied()
+        self.parts.as_ref()?.districts.get(chart.district_of(node)?).copied()
     }
 }

@@ -1,0 +1,34 @@
+//! Which of several borders mail takes.
+
+use harbor_bundle::Class;
+
+use crate::story::{ANN, BOB, Story, WIFI};
+use crate::stranded::play_open;
+
+#[test]
+fn mail_enters_a_district_that_is_cut_in_two_by_the_border_of_its_own_part() {
+    // Its second border is with the same node, another of that county, or a third county. Ann lives on either side of the first.
+    for (counties, far) in [("aaabb", 3), ("aaabb", 4), ("aaabc", 4)] {
+        for (home, has_moved) in [(3, false), (0, false), (3, true)] {
+            let links = [(0, 1, WIFI), (1, 2, WIFI), (0, 3, WIFI), (1, far, WIFI), (3, 4, WIFI)];
+            let mut story = Story::of_counties(counties, [home, if has_moved { 0 } else { 2 }], &links, &[]);
+            story.sever(0);
+            story.go(60, BOB, 2);
+            for pair in [[ANN, BOB], [BOB, ANN]] {
+                story.send_as(Class::Emergency, 100, pair, 60);
+                story.send(101, pair, 60);
+            }
+            story.play(200, &["unshown=0", "unsettled=0", "all_p100_s=5"]);
+        }
+    }
+}
+
+#[test]
+fn two_nodes_of_a_channel_agree_on_the_exit() {
+    play_open("103100080");
+}
+
+#[test]
+fn two_radio_nodes_pass_no_receipt_to_and_fro() {
+    play_open("215001847");
+}

@@ -1,0 +1,108 @@
+//! Mail for another county that waits at a closed window.
+//!
+//! No news tells whether a way through a third county works, or whether the county behind the window still stands. So the
+//! node at the window sends such a bundle round and to the refuge, once, and keeps it for the window too.
+
+use std::time::Duration;
+
+use harbor_bundle::app::Outlook;
+use harbor_bundle::{Lane, Trail};
+use harbor_routing::{Exit, Hop, Journey};
+use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
+
+use super::send_spare_abroad;
+use crate::context::Context;
+use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::transit::journey;
+
+/// A shorter wait is worth no copy. Nor is one under this part of a bundle's age, so copies that come back die out.
+const LEAST_WAIT: Duration = Duration::from_secs(60);
+const AGE_PARTS: u32 = 8;
+
+/// The bundles that have been looked at. One that is on its way round has the trail with which it then waits.
+#[derive(Default)]
+pub struct Windows(FxHashMap<(Key, Fingerprint), Option<Trail>>);
+
+impl Windows {
+    /// The exit to take now, for a bundle that would take this one.
+    pub fn steer<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, exit: Exit) -> Exit {
+        if !self.is_untried(cx, key, entry, exit) {
+            return exit;
+        }
+        try_refuge(cx, key, entry);
+        let round = way_round(cx, journey(cx, key, entry), exit.trail);
+        self.0.insert((key, entry.fingerprint), round.map(|_| exit.trail));
+        round.unwrap_or(exit)
+    }
+
+    /// For a bundle that has been handed over. True if it has only gone round, and stays.
+    pub fn keeps<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, hop: Option<Hop>) -> bool {
+        let Some(trail) = self.0.get_mut(&(key, entry.fingerprint)).and_then(Option::take) else {
+            return false;
+        };
+        let graph = cx.routes.graph();
+        let guest = hop.and_then(|hop| graph.plan().region.guest(graph.contact(hop).peer));
+        if guest.is_some_and(|guest| guest.name.county() == entry.course.target.county()) {
+            return false;
+        }
+        cx.custody.set_trail(key, trail);
+        cx.custody.requeue(key);
+        true
+    }
+
+    /// After a change of routes, which may have moved mail to a window's queue.
+    pub fn review<D: Disk>(&self, cx: &mut Context<D>) {
+        if !cx.routes.graph().has_windows() {
+            return;
+        }
+        let queued =
+            cx.custody.index.with_passports().filter(|(_, it)| matches!(it.place, Place::Leaving(_)));
+        for (key, entry) in Vec::from_iter(queued) {
+            let journey = journey(cx, key, &entry);
+            if cx
+                .routes
+                .exit(cx.now, journey, entry.trail)
+                .is_some_and(|it| self.is_untried(cx, key, &entry, it))
+            {
+                cx.custody.requeue(key);
+            }
+        }
+    }
+
+    pub fn shrink<D>(&mut self, custody: &Custody<D>) {
+        self.0.retain(|&(key, whose), _| {
+            custody
+                .index
+                .get(key)
+                .is_some_and(|it| it.fingerprint == whose && !matches!(it.place, Place::Kept(_)))
+        });
+        self.0.shrink_to(2 * self.0.len());
+    }
+
+    fn is_untried<D: Disk>(&self, cx: &Context<D>, key: Key, entry: &Entry, exit: Exit) -> bool {
+        // A second copy may be the spare, come back.
+        let is_this_or_idle = |(other, it): (Key, Entry)| other == key || matches!(it.place, Place::Kept(_));
+        cx.routes.awaits_window(exit.step)
+            && exit.step.wait > LEAST_WAIT.max(entry.age(cx.custody.clock.second(cx.now)) / AGE_PARTS)
+            && !self.0.contains_key(&(key, entry.fingerprint))
+            && cx.custody.index.with_fingerprint(entry.fingerprint).all(is_this_or_idle)
+    }
+}
+
+/// It need not lead nearer, as this county becomes a dead end. A file takes no air for it.
+fn way_round<D>(cx: &mut Context<D>, journey: Journey, trail: Trail) -> Option<Exit> {
+    let trail = trail.with_dead_end(cx.routes.graph().plan().region.code()?)?;
+    let exit = cx.routes.exit(cx.now, journey, trail)?;
+    (exit.is_open && !exit.step.has_window && (exit.is_by_ip || journey.lane != Lane::Bulk)).then_some(exit)
+}
+
+/// Shelters tell the refuge of their visitors. It sends the spare on to its owner, or else back to wait with the bundle.
+fn try_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Key> {
+    let home = entry.to.home;
+    (entry.role != Role::Note && entry.course.target.county() == home.county()).then_some(())?;
+    let gateways = cx.routes.graph().plan().region.refuge_of(home);
+    let gateway = gateways.into_iter().find(|&node| cx.routes.takes(cx.now, node, entry.needs_disk()))?;
+    (gateway != cx.me && cx.routes.outlook(cx.now, gateway) == Outlook::Fast).then_some(())?;
+    send_spare_abroad(cx, key, entry, Course::to(gateway, Stage::Open))
+}

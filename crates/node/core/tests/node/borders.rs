@@ -1,0 +1,114 @@
+//! Borders whose stores fill, and counties whose plans disagree about the treaties.
+
+use std::sync::Arc;
+
+use harbor_bundle::{Envelope, Kind};
+use harbor_region::{CountyCode, NodeId, Treaties};
+
+use crate::rig::{FIBER, Rig, WIFI, key_number, region};
+
+/// A node of the map, as another one names it.
+fn name(rig: &Rig, node: NodeId, at: usize) -> NodeId {
+    let division = rig.division.as_ref().unwrap();
+    division.seen_from(division.seat(NodeId::at(at)).part, node)
+}
+
+fn code(rig: &Rig, county: usize) -> CountyCode {
+    rig.division.as_ref().unwrap().parts[county].code().unwrap()
+}
+
+/// For a county of one node.
+fn amend(rig: &mut Rig, county: usize, change: impl FnOnce(&mut Treaties)) {
+    let plan = Arc::make_mut(&mut rig.division.as_mut().unwrap().parts[county].plan);
+    change(plan.region.treaties.as_mut().unwrap());
+    rig.restart(county);
+    rig.run_s(60);
+}
+
+fn forget(rig: &mut Rig, pair: [usize; 2]) {
+    for [one, other] in [pair, [pair[1], pair[0]]] {
+        let other = code(rig, other);
+        amend(rig, one, |treaties| treaties.counties.retain(|it| it.code != other));
+    }
+}
+
+/// An app, and its home on the map.
+type Resident = (usize, NodeId);
+
+fn resident(rig: &mut Rig, home: usize, at: Option<usize>) -> Resident {
+    let app = rig.absent_resident(key_number(rig.apps.len() as u32), home);
+    if let Some(at) = at {
+        rig.apps[app].home = name(rig, NodeId::at(home), at);
+        rig.attach(app, at);
+    }
+    (app, NodeId::at(home))
+}
+
+fn post(rig: &mut Rig, [(from, _), (to, home)]: [Resident; 2], kind: Kind, bytes: usize) -> Envelope {
+    let mut envelope = rig.seal(from, to, kind, bytes);
+    envelope.to.home = name(rig, home, rig.apps[from].node.unwrap());
+    rig.submit(from, &envelope, None, false);
+    rig.run_ms(100);
+    envelope
+}
+
+fn arrives(rig: &mut Rig, pair: [Resident; 2], kind: Kind) -> bool {
+    let envelope = post(rig, pair, kind, 100);
+    rig.run_s(30);
+    rig.apps[pair[1].0].deliveries().iter().any(|it| it.envelope.sealed == envelope.sealed)
+}
+
+fn all_arrives(rig: &mut Rig, pair: [Resident; 2]) -> bool {
+    arrives(rig, pair, Kind::Emergency) && arrives(rig, pair, Kind::Normal)
+}
+
+#[test]
+fn a_county_between_that_has_ended_its_treaty_with_the_far_end_hands_mail_back() {
+    let links = [(0, 1, FIBER), (1, 2, FIBER), (0, 3, WIFI), (3, 2, WIFI)];
+    let mut rig = Rig::counties(region(&[64; 4], &links), "abcd");
+    rig.cut(1);
+    forget(&mut rig, [1, 2]);
+    let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 2, Some(2))];
+    assert!(all_arrives(&mut rig, pair));
+    assert_eq!((rig.tally(1, "received"), rig.held(1)), (2, 0));
+}
+
+#[test]
+fn an_evacuee_writes_by_way_of_her_home_to_a_county_that_her_host_has_no_treaty_with() {
+    let mut rig = Rig::counties(region(&[64; 3], &[(0, 1, WIFI), (0, 2, WIFI)]), "abc");
+    forget(&mut rig, [1, 2]);
+    let (ana, hal, cai) =
+        (resident(&mut rig, 0, Some(1)), resident(&mut rig, 1, Some(1)), resident(&mut rig, 2, Some(2)));
+    assert!(all_arrives(&mut rig, [ana, cai]));
+    assert!(!arrives(&mut rig, [hal, cai], Kind::Normal));
+}
+
+#[test]
+fn mail_crosses_a_border_that_is_newer_than_the_sketch_of_either_side() {
+    for [stale, other] in [[1, 2], [2, 1], [2, 3], [3, 2]] {
+        let mut rig = Rig::counties(region(&[64; 4], &[(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI)]), "abcd");
+        let [stale, other] = [stale, other].map(|county| code(&rig, county));
+        amend(&mut rig, 0, |treaties| {
+            let row = treaties.counties.iter_mut().find(|it| it.code == stale).unwrap();
+            row.sketch.ties.retain(|tie| tie.to.county() != Some(other));
+            treaties.counties.iter_mut().for_each(|it| it.refuge.clear());
+        });
+        let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 3, Some(3))];
+        assert!(all_arrives(&mut rig, pair));
+        assert_eq!(rig.tally(0, "sent_to_heir"), 0);
+    }
+}
+
+#[test]
+fn a_county_draws_no_mail_by_claiming_a_border() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI), (0, 4, FIBER), (4, 3, FIBER)];
+    let mut rig = Rig::counties(region(&[64; 5], &links), "abcde");
+    let [end, liar] = [3, 4].map(|county| code(&rig, county));
+    amend(&mut rig, 0, |treaties| {
+        let row = treaties.counties.iter_mut().find(|it| it.code == end).unwrap();
+        row.sketch.ties.retain(|tie| tie.to.county() != Some(liar));
+    });
+    let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 3, Some(3))];
+    assert!(all_arrives(&mut rig, pair));
+    assert_eq!(rig.tally(4, "received"), 0);
+}
