@@ -2,7 +2,6 @@
 her gateway gives her the roster, which says that Eve is blocked. The discarded text is then shown.
 Right: what was discarded stays away. (CONTROL: the backup is made after the block.)"""
 
-
 from apps import app, page, send
 from client_rig import received
 from reports_rig import PASSPHRASE, key, know, one_gateway

@@ -10,5 +10,6 @@ one() {
     return "$status"
 }
 export -f one
-printf '%s\n' life\ {chromium,firefox}\ {walk-up,prepared} {mishaps,full,visits,treaty,groups}\ {chromium,firefox}\ both {demo,walk-up}\ chromium\ walk-up {tabs,leaving}\ chromium\ prepared |
+printf '%s\n' life\ {chromium,firefox}\ {walk-up,prepared} {mishaps,full,visits,treaty,groups}\ {chromium,firefox}\ both {demo,walk-up}\ chromium\ walk-up {tabs,leaving}\ chromium\ prepared \
+    {long-history,full-newcomer,old-plan}\ firefox\ both |
     xargs -L1 -P$((($(nproc) + 3) / 4)) bash -c 'one "$@"' one

@@ -59,7 +59,14 @@ export async function attach(listener) {
       output = standIn?.answer(line, output) ?? output;
       if ("answer" in output) followCalls(line, output.answer);
       const isUnstored = "problem" in output && output.problem.cause === "storage";
-      if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ standIn: "full" });
+      const isStuck = isWalkUp && isUnstored && !standIn;
+      if (isStuck && asCall(line)) return restart({ standIn: "full" });
+      // With no identity, the page has no button to call with.
+      const { do: command, name, home } = isStuck ? JSON.parse(line) : {};
+      if (command === "create_identity") {
+        rememberResident({ name, home, shares_name: false });
+        restart({ standIn: "full" });
+      }
     } else {
       if (!standIn) rememberResident(output.status.me);
       noteGuests(output.status);

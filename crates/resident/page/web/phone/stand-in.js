@@ -29,7 +29,7 @@ function recallResident() {
 
 /**
  * A later launch may be unable to open the store, and must still call from the resident's home.
- * @param {import("../types.js").Me | null} me
+ * @param {Resident | null} me
  */
 export function rememberResident(me) {
   const resident = me && { name: me.name, shares_name: me.shares_name, home: me.home };

@@ -14,6 +14,8 @@ const BLOCKED = /^(Security|InvalidState|Reference)Error|denied permission/;
 /** And where the disk is too full for the store even to open, for which Chromium has no name. */
 const FULL = /^(QuotaExceeded|Unknown)Error/;
 const STORES = ["notes", "sizes", "blocks"];
+/** Of blocks. Firefox fails a request whose answer is over 256 MiB. */
+const LOADED_AT_ONCE = (32 << 20) / BLOCK_BYTES;
 /** Chromium lets a full origin run some way over its quota, and counts each rewritten block anew for a while. */
 const RESERVE_BYTES = 6 << 20;
 /** What the database itself may grow by. */
@@ -85,13 +87,18 @@ class Store {
   async load() {
     const volume = new Volume();
     const transaction = this.database.transaction(STORES);
-    const [notes, ...stores] = STORES.map((name) => transaction.objectStore(name));
+    const [notes, sized, filled] = STORES.map((name) => transaction.objectStore(name));
     const hasReserve = result(notes.count("reserve"));
     const fullAt = /** @type {Promise<number | undefined>} */ (result(notes.get("full at")));
-    const requests = stores.flatMap((store) => [result(store.getAllKeys()), result(store.getAll())]);
-    const [paths, sizes, places, blocks] = await Promise.all(requests);
+    /** @type {IDBRequest<any[]>[]} */
+    const requests = [sized.getAllKeys(), sized.getAll(), filled.getAllKeys()];
+    const [paths, sizes, places] = await Promise.all(requests.map(result));
     paths.forEach((path, at) => Object.assign(volume.file(path), { size: sizes[at], savedSize: sizes[at] }));
-    places.forEach(([path, number], at) => (volume.file(path).blocks[number] = blocks[at]));
+    while (places.length) {
+      const some = places.splice(0, LOADED_AT_ONCE);
+      const blocks = await result(filled.getAll(IDBKeyRange.lowerBound(some[0]), some.length));
+      some.forEach(([path, number], at) => (volume.file(path).blocks[number] = blocks[at]));
+    }
     return { volume, hasReserve: Boolean(await hasReserve), fullAt: await fullAt };
   }
 
