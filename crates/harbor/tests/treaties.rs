@@ -421,3 +421,22 @@ fn a_revoked_guest_stays_out_through_a_treaty_on_an_old_file_and_a_renewal() -> 
     }
     Ok(())
 }
+
+#[test]
+fn an_exported_map_has_no_guest_that_an_import_would_take_for_a_site() -> Result<()> {
+    let map = neighbours()?.run("region export bay.toml")?;
+    assert!(map.contains("Point") && !map.contains("Depot"), "{map}");
+    Ok(())
+}
+
+#[test]
+fn a_lifetime_that_is_lost_or_misplaced_is_named() -> Result<()> {
+    let office = three_counties()?;
+    let text = fs::read_to_string(office.path("bay.toml"))?.replace("lifetime_days = 14\n", "");
+    fs::write(office.path("bay.toml"), format!("lifetime_days = 14\n{text}"))?;
+    office.run("region sign bay.toml bay")?;
+    fs::write(office.path("bay.toml"), format!("{text}\n[[alerter]]\nname = 'Olga'\nlifetime_days = 14\n"))?;
+    office.refuses("region sign bay.toml bay", "belongs at the top of the file")?;
+    fs::write(office.path("bay.toml"), text)?;
+    office.says("region sign bay.toml bay", "from 14 days to 3")
+}

@@ -49,6 +49,9 @@ impl Region {
             "refuge",
             "county",
         ])?;
+        for list in ["node", "link", "channel", "desk", "alerter", "county"] {
+            file.each(list, refuse_keys_of_the_top)?;
+        }
         let node_names = names_in(file, "node", MOST_NUMBERED)?;
         let channel_names = names_in(file, "channel", MOST_NUMBERED)?;
         names_in(file, "link", MOST_NUMBERED)?;
@@ -88,6 +91,18 @@ impl Region {
         region.check_treaties().map_err(FileError::new)?;
         Ok(region)
     }
+}
+
+/// A line that is added at the end of a file belongs to its last table.
+fn refuse_keys_of_the_top(table: &Value) -> Result<(), FileError> {
+    let Ok(fields) = table.fields() else { return Ok(()) };
+    fields.each("modem", refuse_keys_of_the_top)?;
+    for key in ["lifetime_days", "walk_up_chat", "revoked_desks", "revoked_alerters"] {
+        if let Some(value) = fields.get(key) {
+            return Err(value.error(format!("{key:?} belongs at the top of the file, above the first table")));
+        }
+    }
+    Ok(())
 }
 
 fn names_in(file: Fields, what: &'static str, limit: usize) -> Result<Names, FileError> {

@@ -57,6 +57,13 @@ pub fn sign(
     say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
     if let Some((old, new)) = before.as_ref().zip(deployment.latest()) {
         tell_of_keys(old, new);
+        let [days_before, days] = [old, new].map(|plan| plan.region.lifetime().as_secs() / 86_400);
+        if days < days_before {
+            warn(format_args!(
+                "it cuts a message's life from {days_before} days to {days}. If that is a slip, put lifetime_days = {days_before} \
+                 at the top of the region file"
+            ));
+        }
         for county in
             old.region.counties().iter().filter(|it| !is_edited && new.region.county(it.code).is_none())
         {

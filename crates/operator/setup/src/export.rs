@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 /// About a decimetre.
 const STEPS_A_DEGREE: f64 = 1e6;
 
-/// Nodes are points, links are lines, and a channel is its members' points. Revoked nodes are left out.
+/// Nodes are points, links are lines, and a channel is its members' points. Guests and revoked nodes are left out.
 /// A region on a flat grid needs `origin`, the place of its (0, 0), and without one gives `None`.
 pub fn to_geojson(survey: &Survey, origin: Option<Position>) -> Option<String> {
     let region = &survey.region;
@@ -20,7 +20,8 @@ pub fn to_geojson(survey: &Survey, origin: Option<Position>) -> Option<String> {
         )
     };
     let places: Vec<_> = region.node_ids().map(place).collect::<Option<_>>()?;
-    let (is_live, place) = (|id: &NodeId| !region.node(*id).revoked, |id: NodeId| places[id.index()]);
+    let (is_live, place) =
+        (|id: &NodeId| !region.node(*id).revoked && !region.is_guest(*id), |id: NodeId| places[id.index()]);
     let name = |id: NodeId| &region.node(id).name;
 
     let nodes = region.node_ids().filter(is_live).map(|id| {
