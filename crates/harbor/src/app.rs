@@ -243,7 +243,7 @@ fn visit(session: &mut Session) -> anyhow::Result<()> {
 }
 
 /// Help comes from the desks where the resident is, which an app that has just started may be about to learn.
-fn turn_to_desks(session: &mut Session) -> anyhow::Result<()> {
+fn await_place(session: &mut Session) -> anyhow::Result<()> {
     if session.status().counties.is_empty() {
         // Only a voucher can make a host of what is in reach, so the wait is short unless something has answered.
         let is_over = |status: &Status| status.gateway.is_some() || status.turned_away.is_some();
@@ -256,6 +256,17 @@ fn turn_to_desks(session: &mut Session) -> anyhow::Result<()> {
     } else {
         mail::await_plan(session, true)?;
     }
+    Ok(())
+}
+
+fn is_for_desks(session: &mut Session, contact: &str) -> bool {
+    session
+        .call::<Conversation>(&Command::Open { contact: contact.into() })
+        .is_ok_and(|it| it.party == Party::Dispatch)
+}
+
+fn turn_to_desks(session: &mut Session) -> anyhow::Result<()> {
+    await_place(session)?;
     let here = session.status().visits.iter().find(|it| it.is_here && it.has_treaty).cloned();
     if let Some(host) = here {
         follow_call(session, if host.takes_calls { &host.network } else { "" });
@@ -311,6 +322,10 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
     await_plan_for_cards(session, script.contacts())?;
     if matches!(script, Script::Call(_) | Script::Send(_)) && script.contacts().is_empty() {
         turn_to_desks(session)?;
+    } else if matches!(script, Script::Send(_))
+        && script.contacts().iter().any(|it| is_for_desks(session, it))
+    {
+        await_place(session)?;
     }
     match script {
         Script::Send(args) => return send::run(session, args),

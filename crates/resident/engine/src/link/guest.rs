@@ -80,17 +80,16 @@ impl Guest {
         now: Now,
     ) -> Result<Self, Problem> {
         let app = App::new(Engine::open(Database::open_in_memory()?, now)?, dials_at_once, now);
+        app.engine.number_lines_as_guest(&offer.foreign.founder.0);
         let mut guest = Self { app, is_temporary: true };
         guest.take(now, offer, is_walk_up).map(|()| guest)
     }
 
     fn open(lodging: &mut dyn Lodging, network: &str, dials_at_once: usize, now: Now) -> Option<Self> {
-        let key = hex::decode(network).ok()?;
-        (key.len() == 32 && hex::encode(key) == network).then_some(())?;
-        Some(Self {
-            app: App::new(lodging.open(network, now).ok()?, dials_at_once, now),
-            is_temporary: false,
-        })
+        let key: [u8; 32] = hex::FromHex::from_hex(network).ok().filter(|key| hex::encode(key) == network)?;
+        let engine = lodging.open(network, now).ok()?;
+        engine.number_lines_as_guest(&key);
+        Some(Self { app: App::new(engine, dials_at_once, now), is_temporary: false })
     }
 
     /// The name stays on the device until the resident sends it with a call or a card.

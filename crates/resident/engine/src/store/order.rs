@@ -31,6 +31,17 @@ impl Store {
         Ok(stored.flatten().unwrap_or_else(|| format!("{:012x}", id.clamp(0, (1 << 48) - 1))))
     }
 
+    /// Each new line gets a higher id than this.
+    pub fn number_lines_from(&self, id: i64) -> rusqlite::Result<()> {
+        match self.value::<i64>("SELECT seq FROM sqlite_sequence WHERE name = 'message'", [])? {
+            None => self.run("INSERT INTO sqlite_sequence VALUES ('message', ?)", [id]),
+            Some(last) if last < id => {
+                self.run("UPDATE sqlite_sequence SET seq = ? WHERE name = 'message'", [id])
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
     /// Puts a line directly above another of its conversation.
     pub(super) fn put_above(&self, contact: &ResidentKey, id: i64, below: i64) -> rusqlite::Result<()> {
         let high = self.place_of(below)?;

@@ -62,6 +62,16 @@ fn neither_a_lost_link_nor_a_restart_changes_her_desks_or_her_alerts() {
 }
 
 #[test]
+fn the_id_of_a_call_to_a_host_names_none_of_her_own_messages() {
+    let (mut coast, ana) = Coast::new();
+    coast.go(ana, Some(BAY));
+    let own = coast.call(ana, "On the roof");
+    coast.run_s(2);
+    coast.go(ana, Some(HILL));
+    assert_ne!(coast.call(ana, "Chest pain").id, own.id);
+}
+
+#[test]
 fn a_host_with_no_desk_leaves_calls_to_her_own() {
     let (mut coast, ana) = Coast::new();
     coast.go(ana, Some(HILL));
@@ -79,6 +89,8 @@ fn a_call_that_was_made_on_the_road_goes_to_the_desks_where_she_arrives() {
         coast.restart(ana);
         coast.go(ana, Some(to));
         assert_eq!(coast.texts(to, ""), ["The car is in the water"]);
+        coast.go(ana, Some(HILL));
+        assert_eq!(coast.texts(HILL, "").is_empty(), to == BAY);
     }
 }
 

@@ -56,7 +56,7 @@ fn journey(seed: u64) {
         assert_eq!(coast.desks(ana), coast.network(desks), "{context}");
         let visits = Vec::from_iter(coast.status(ana).visits.into_iter().map(|it| it.network));
         assert!(
-            threads.iter().all(|it| it.is_empty() || visits.contains(it)),
+            coast.texts(HILL, "").is_empty() || visits.contains(&coast.network(HILL)),
             "an open call is hidden: {context}"
         );
         coast.run_s(10);

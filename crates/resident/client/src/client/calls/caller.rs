@@ -149,18 +149,24 @@ impl<S: Storage> Client<S> {
 
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
     pub(super) fn withhold_calls(&mut self) -> Result<(), Error> {
-        self.note_withheld()?;
-        let waiting = self.calls.own.iter().filter(|(_, call)| call.state.is_none());
-        for (row, id) in Vec::from_iter(waiting.map(|(&row, call)| (row, call.draft.id))) {
-            self.forget_call(row);
-            self.events.push(Event::Withheld { id });
-        }
+        self.withhold_waiting_calls(|_| true)?;
         self.edit_calls(
             |call| call.on_its_way().is_none(),
             |_, OwnCall { pursuit, .. }| {
                 (pursuit.is_from_backup, pursuit.is_asking, pursuit.ask_at) = (true, false, None)
             },
         );
+        Ok(())
+    }
+
+    /// Stops these among the calls that no node has saved.
+    pub fn withhold_waiting_calls(&mut self, which: impl Fn(MessageId) -> bool) -> Result<(), Error> {
+        self.note_withheld()?;
+        let waiting = self.calls.own.iter().filter(|(_, call)| call.state.is_none() && which(call.draft.id));
+        for (row, id) in Vec::from_iter(waiting.map(|(&row, call)| (row, call.draft.id))) {
+            self.forget_call(row);
+            self.events.push(Event::Withheld { id });
+        }
         Ok(())
     }
 

@@ -59,6 +59,23 @@ impl Engine {
         outcome
     }
 
+    /// Its line then says that it has been sent again.
+    pub(crate) fn give_up_plea(&mut self, now: Now, plea: &Plea) -> Result<(), Problem> {
+        self.step(now, |engine| {
+            let (now, (client, _)) = (engine.now, engine.resident()?);
+            client.withhold_waiting_calls(|id| id == plea.label.into())?;
+            client.drive(now)?;
+            let withheld = engine.call_for(plea).filter(|call| call.state == State::Withheld);
+            Ok(withheld.iter().try_for_each(|call| engine.store.mark_resent(call.id))?)
+        })
+    }
+
+    /// A command that is given the id of a visit's call must not find a message of the resident's own by it.
+    pub(crate) fn number_lines_as_guest(&self, network: &[u8; 32]) {
+        // A full device keeps the ids that it has.
+        let _ = self.store.number_lines_from((1 << 44) + (i64::from(network[0]) << 36));
+    }
+
     pub(crate) fn note_sent_again(&mut self, now: Now, message: i64) -> Result<(), Problem> {
         self.step(now, |engine| Ok(engine.store.mark_resent(message)?))
     }

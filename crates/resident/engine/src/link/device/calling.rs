@@ -6,7 +6,8 @@ use serde_json::Value;
 
 use super::Device;
 use crate::Now;
-use crate::api::{Command, Placed, Problem};
+use crate::api::{Command, Placed, Problem, State};
+use crate::link::App;
 use crate::link::place::{OWN, Plea};
 
 impl Device {
@@ -31,6 +32,7 @@ impl Device {
             self.last_desks = self.desks().to_owned();
             self.bring_waiting_calls(now);
         }
+        self.end_calls_left_behind(now);
         for (network, guest) in &self.guests {
             match guest.is_open() {
                 true => self.place.open.insert(network.clone()),
@@ -47,6 +49,22 @@ impl Device {
         let here = self.desks().to_owned();
         // It still waits where it was made, and the page offers it from there.
         pleas.iter().for_each(|plea| _ = self.take_plea(now, &here, plea));
+    }
+
+    /// Once a desk here shows a call, a county that the resident has left must not get it as a new one on their return.
+    fn end_calls_left_behind(&mut self, now: Now) {
+        let is_left = |app: &App| app.status().gateway.is_none() && app.engine.emergency_waited().is_some();
+        let left = self.guests.iter().filter(|(_, guest)| is_left(&guest.app));
+        for (network, pleas) in
+            Vec::from_iter(left.map(|(network, it)| (network.clone(), it.app.engine.waiting_pleas())))
+        {
+            for plea in pleas {
+                let copy = self.app(self.desks()).and_then(|app| app.engine.call_for(&plea));
+                if copy.is_some_and(|copy| copy.state == State::Delivered) {
+                    self.app_mut(&network).map(|app| app.with_engine(now, |it| it.give_up_plea(now, &plea)));
+                }
+            }
+        }
     }
 
     /// Carries out a command in a network. If it amounts to a call, that is made where the resident is.
