@@ -11,7 +11,7 @@ A stored place brings a fault of its own. A call that is made on the road waits 
 | Option | Why not |
 | --- | --- |
 | Route every `call` inside the device | The interface says that a `call` without `as_guest` goes to her own desks, and the page needs a way to say that |
-| Copy a visit's calls into her own store, for one list and one backup | It is the better end state. Ids and revisions are each store's own, so it needs a new kind of line. It was not built |
+| Copy a visit's calls into her own store, for one list | It is the better end state. Ids and revisions are each store's own, so it needs a new kind of line. It was not built |
 | Send words in an old thread only to the new desks | A boat may be on its way for the old call, and its dispatcher needs to hear that she is out |
 | Send calls to a network with no treaty unasked | Anybody can set one up. It gets a call only by the emergency form, the line at the top or `--visit` |
 
@@ -19,4 +19,4 @@ A stored place brings a fault of its own. A call that is made on the road waits 
 
 Two counties' desks may get one call, as a host also carries the first copy home. One that waits for a host that she has left is given up once a desk shows the other. A `call` that starts the app with no gateway in reach takes 1 s longer.
 
-`tests/travels/random.rs` of the engine plays seeded journeys of a whole device among three counties' real nodes, with lost links, restarts, new plans, calls and alerts.
+`tests/travels/random.rs` of the engine plays seeded journeys of a whole device among three counties' real nodes, with lost links, restarts, restores, new plans, calls and alerts.

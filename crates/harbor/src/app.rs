@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::api::{
-    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Problem, Status, Trust, Visit,
+    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Party, Problem, Status, Trust, Visit,
 };
 use harbor_desktop::{Folder, Page, Session};
 

@@ -224,6 +224,18 @@ fn a_lag_that_the_last_gateway_saw_is_made_good_although_the_clock_has_been_put_
 }
 
 #[test]
+#[should_panic = "it sounds as new"]
+fn known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed() {
+    assert_eq!(date_after_correction([Duration::ZERO, 9 * DAY]), START + DAY, "it sounds as new");
+}
+
+#[test]
+#[should_panic = "it ends early"]
+fn known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw() {
+    assert_eq!(date_after_correction([Duration::ZERO, 5 * HOUR]), START + DAY, "it ends early");
+}
+
+#[test]
 fn an_alert_that_waited_in_a_closed_app_keeps_a_date_that_nothing_speaks_against() {
     assert_eq!(date_after_correction([Duration::ZERO; 2]), START + DAY);
 }

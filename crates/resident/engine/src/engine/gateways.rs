@@ -41,6 +41,15 @@ impl Engine {
         Some(self.store.time_since(written_ms))
     }
 
+    pub(crate) fn memo(&self, key: &str) -> Option<String> {
+        self.store.memos_from(key).ok()?.into_iter().find(|(found, _)| found == key).map(|(_, text)| text)
+    }
+
+    /// It may be of any size.
+    pub(crate) fn set_memo(&self, key: &str, text: &str) -> Result<(), Problem> {
+        self.store.set_own_memo(key, text)
+    }
+
     pub(crate) fn revise_book(&mut self, change: impl FnOnce(&mut Book, &Plan)) {
         let (before, Some(region)) = (self.book.clone(), &self.region) else { return };
         change(&mut self.book, &region.plan);

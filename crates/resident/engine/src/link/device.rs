@@ -3,6 +3,7 @@
 //! A guest is a whole second app, with its own store, keys and sockets. So another network has no way to the
 //! resident's own identity, unless it is a [host](super::host), and their own app goes on looking for its gateways meanwhile.
 
+mod backups;
 mod calling;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,9 +38,8 @@ pub struct Device {
 impl Device {
     /// `dials_at_once` is how many sockets the driver can afford for a search.
     pub fn new(engine: Engine, lodging: Box<dyn Lodging>, dials_at_once: usize, now: Now) -> Self {
-        let mut home = App::new(engine, dials_at_once, now);
-        let place = Place::load(&mut home, now);
-        let (guests, sockets, last_socket, to_close, attached, last_desks) = Default::default();
+        let home = App::new(engine, dials_at_once, now);
+        let (guests, sockets, last_socket, to_close, place, attached, last_desks) = Default::default();
         let mut device = Self {
             home,
             guests,
@@ -53,9 +53,7 @@ impl Device {
             last_desks,
             met_host: None,
         };
-        device.place.networks().iter().for_each(|network| device.reopen(now, network));
-        device.follow_host(now);
-        device.last_desks = device.desks().to_owned();
+        device.resume_visits(now);
         device
     }
 
@@ -63,6 +61,12 @@ impl Device {
         let outcome = match input {
             Input::Own(Command::MarkAlertRead { id }) if self.is_hosts_alert(&id) => {
                 self.command(now, &self.place.network.clone(), Command::MarkAlertRead { id })
+            }
+            Input::Own(command @ (Command::Backup { .. } | Command::MoveOut { .. })) => {
+                self.back_up(now, command)
+            }
+            Input::Own(command @ Command::Restore { .. }) => {
+                self.home.handle_command(now, command).inspect(|_| self.resume_visits(now))
             }
             Input::Own(command) => {
                 // Nobody knows whose gateway is there until it has answered.
@@ -212,15 +216,9 @@ impl Device {
         }
     }
 
-    fn reopen(&mut self, now: Now, network: &str) {
-        if !self.guests.contains_key(network) {
-            let kept = Guest::reopen(&mut *self.lodging, network, self.dials_at_once, now);
-            self.guests.extend(kept.map(|guest| (network.to_owned(), guest)));
-        }
-    }
-
     fn visit(&mut self, now: Now, network: String) -> Result<(), Problem> {
         let name = self.home.status().me.as_ref().ok_or_else(Problem::no_identity)?.name.clone();
+        self.reopen(now, &network);
         let offer = Offer::of(&self.home, &network, name);
         let is_in_reach = offer.is_some();
         match (self.guests.get_mut(&network), offer) {

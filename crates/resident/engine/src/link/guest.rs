@@ -52,11 +52,6 @@ pub(super) struct Guest {
 }
 
 impl Guest {
-    /// `None` unless the device has an identity in that network.
-    pub fn reopen(lodging: &mut dyn Lodging, network: &str, dials_at_once: usize, now: Now) -> Option<Self> {
-        Self::open(lodging, network, dials_at_once, now).filter(|guest| guest.app.status().me.is_some())
-    }
-
     /// A device that can't store a guest must still call.
     pub fn arrive(
         lodging: &mut dyn Lodging,
@@ -85,7 +80,8 @@ impl Guest {
         guest.take(now, offer, is_walk_up).map(|()| guest)
     }
 
-    fn open(lodging: &mut dyn Lodging, network: &str, dials_at_once: usize, now: Now) -> Option<Self> {
+    /// It has no identity if the device has not been in that network.
+    pub fn open(lodging: &mut dyn Lodging, network: &str, dials_at_once: usize, now: Now) -> Option<Self> {
         let key: [u8; 32] = hex::FromHex::from_hex(network).ok().filter(|key| hex::encode(key) == network)?;
         let engine = lodging.open(network, now).ok()?;
         engine.number_lines_as_guest(&key);

@@ -21,6 +21,7 @@ pub(crate) struct Plea {
     pub position: Option<Degrees>,
 }
 
+#[derive(Default)]
 pub(super) struct Place {
     /// Only an attachment or the resident's choice changes it.
     pub network: String,

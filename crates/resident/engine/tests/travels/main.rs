@@ -177,13 +177,18 @@ fn no_identity_of_hers_uses_a_hosts_gateway_that_her_own_plan_revokes() {
 }
 
 #[test]
-#[should_panic = "the call is gone"]
-fn known_issue_a_backup_leaves_out_a_visits_open_call() {
+fn a_backup_has_a_visits_open_call() {
     let (mut coast, ana) = Coast::new();
     coast.go(ana, Some(HILL));
     coast.call(ana, "Chest pain");
     coast.run_s(2);
     coast.restore(ana);
     coast.go(ana, Some(HILL));
-    assert_eq!(coast.texts(ana, &coast.network(HILL)), ["Chest pain"], "the call is gone");
+    assert_eq!(coast.texts(ana, &coast.network(HILL)), ["Chest pain"]);
+    let contact =
+        coast.ask::<Vec<Message>>(HILL, "", Command::Changes { contact: None, after: 0 }).remove(0).contact;
+    let content = Content::Text("A nurse is coming".into());
+    coast.ask::<Message>(HILL, "", Command::Send { contact, label: Label::random(), content });
+    coast.run_s(10);
+    assert_eq!(coast.texts(ana, &coast.network(HILL)), ["Chest pain", "A nurse is coming"]);
 }

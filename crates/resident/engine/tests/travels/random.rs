@@ -21,7 +21,7 @@ fn journey(seed: u64) {
     // What she has said since she last had a gateway, and what she was warned of then.
     let (mut unheard, mut warnings) = (Vec::new(), Vec::new());
     for step in 0..STEPS {
-        let (words, deed) = (format!("Words {step}"), rng.random_range(0..9));
+        let (words, deed) = (format!("Words {step}"), rng.random_range(0..10));
         let context = format!("seed {seed}, step {step}, deed {deed}");
         match deed {
             0..3 => {
@@ -50,6 +50,12 @@ fn journey(seed: u64) {
                 }
                 None => order = Some(coast.warn(HILL, &words)),
             },
+            // Only a visit with an open call is in a backup, and a call that waits there is withheld.
+            8 if unheard.is_empty() && (place != HILL || !coast.texts(HILL, "").is_empty()) => {
+                coast.restore(ana);
+                threads.clear();
+                coast.go(ana, wifi);
+            }
             _ => coast.sign(rng.random_range(0..3), |_| {}),
         }
         let desks = if place == HILL { HILL } else { BAY };
