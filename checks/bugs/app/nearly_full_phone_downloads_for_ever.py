@@ -1,6 +1,7 @@
 """Ana uses a gateway's own page, on a phone with 21 MiB free. Ben sends her one video of 8 MB.
 Right: her phone fetches it once, and keeps it or leaves it with the node until there is more room. (Control: 60 MiB are free.) Needs chromium."""
 
+import isolated  # noqa: F401, I001
 import os
 import time
 

@@ -2,6 +2,7 @@
 Maria takes it and closes it. Later Ana frees some space and reloads, as the page has told her to.
 Right: the desk has her call once, and it stays closed. (Control: the disk doesn't fill.) Needs chromium."""
 
+import isolated  # noqa: F401, I001
 import os
 import time
 
