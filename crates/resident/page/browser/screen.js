@@ -25,7 +25,7 @@ export function launch(flags = []) {
 }
 
 /** Runs in the page, and notes each tone and notification on its way to the browser. */
-function eavesdrop() {
+export function eavesdrop() {
   /** @type {string[]} */
   const signals = [];
   const watched = (/** @type {any} */ real, /** @type {(...values: any[]) => string} */ tell) =>

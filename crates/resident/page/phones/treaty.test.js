@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
 
 import { HARBOR } from "../browser/programs.js";
-import { LAPTOP, Screen, launch } from "../browser/screen.js";
+import { LAPTOP, Screen, eavesdrop, launch } from "../browser/screen.js";
 import { County, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { PREPARED, Website } from "./website.js";
@@ -66,6 +66,7 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await until(async () => (await county.script("host", "calls")).includes("We need insulin"));
   assert.doesNotMatch(await county.script("desk", "calls"), /insulin/);
   await ana.isTold(/You are visiting/);
+  await ana.page.evaluate(eavesdrop);
   await county.script("ben", "send", "--emergency", "--to", key, "Trapped on the roof");
   await ana.isSignalled(/siren/);
   await ana.press("Back to conversations");
