@@ -3,6 +3,7 @@ The copy is then laid over her folder, unnoticed, and sends both. Ben must have 
 
 import signal
 import time
+from pathlib import Path
 
 from apps import app, friends, lines, page, send
 from folders import copy_files
@@ -34,6 +35,9 @@ if not CONTROL:
 node("quay")
 assert until(lambda: states()[-1] == "delivered", 60)
 kill(running)
+# The cancel has renamed the folder's mark. A snapshot of the disk would undo that too.
+[mark], [earlier] = (Path(folder).glob("app.run-*") for folder in ("ana", "copy"))
+mark.rename(mark.with_name(earlier.name))
 copy_files("copy", "ana")
 page("ana", 2)
 assert until(lambda: states().count("delivered") == 4, 150), states()

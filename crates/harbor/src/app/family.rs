@@ -8,7 +8,7 @@ use super::send::{Wait, checked_recipients, deliver};
 use super::{Exit, mail, print};
 use crate::output::complain;
 
-/// The copies of one check-in are all written within this. Their words may have been erased.
+/// The copies of one check-in are all written within this.
 const ONE_CHECK_IN_MS: u64 = 10_000;
 
 #[derive(clap::Args)]
@@ -92,9 +92,9 @@ fn end_need_for_others(
     let (told, others): (Vec<_>, Vec<_>) =
         family.into_iter().partition(|it| keys.contains(&it.conversation.key));
     let is_ended = |need: &Message| {
-        let is_it = |ended: &Message| match ended.text.as_ref().zip(need.text.as_ref()) {
-            Some((one, other)) => one == other,
-            None => ended.written_at_ms.abs_diff(need.written_at_ms) < ONE_CHECK_IN_MS,
+        let is_it = |ended: &Message| {
+            (&ended.item, &ended.text) == (&need.item, &need.text)
+                && (need.text.is_some() || ended.written_at_ms.abs_diff(need.written_at_ms) < ONE_CHECK_IN_MS)
         };
         is_to_family || told.iter().flat_map(|it| &it.our_needs).any(is_it)
     };

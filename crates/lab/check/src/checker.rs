@@ -104,6 +104,10 @@ impl<'a> Checker<'a> {
             What::Overdue { ref id, is_so } => self.answer(at, id, Answer::Overdue(is_so)),
             What::GapOverdue(place) => self.mark(at, place, Sight::Overdue),
             What::Replaced { ref id } => self.answer(at, id, Answer::Replaced),
+            What::Stopped { ref id } => {
+                self.ledger.groups.stop(id, &mut self.findings);
+                self.answer(at, id, Answer::Stopped)
+            }
             What::Skipped(place) => self.mark(at, place, Sight::Skipped),
             What::Posted { ref id } => self.ledger.groups.post(id, &mut self.findings),
             What::Listed(ref listing) => self.ledger.groups.list(at, listing, &mut self.findings),

@@ -25,6 +25,7 @@ pub enum Fault {
     WithheldWithoutCause,
     CallUnshown,
     ReplacedWithoutCause,
+    StoppedWithoutCause,
     MemberLeftOut,
     ShownTwice,
     TwoPositions,
@@ -87,6 +88,9 @@ impl Fault {
             Self::NothingAnswered => (Durable, "no send got any answer"),
             Self::WithheldWithoutCause => (Durable, "withheld, though it was not waiting in a backup"),
             Self::CallUnshown => (Durable, "a call that no desk showed"),
+            Self::StoppedWithoutCause => {
+                (Durable, "stopped, though it was not an unsaved copy for a removed member")
+            }
             Self::ReplacedWithoutCause => {
                 (Durable, "replaced, though no later check-in could take its place")
             }

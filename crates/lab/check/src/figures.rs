@@ -102,7 +102,7 @@ impl Figures {
             ),
             ("unsettled", count(&|entry| !entry.is_settled())),
         ];
-        let replaced = count(&|entry| entry.replaced != NEVER);
+        let replaced = count(&|entry| entry.replaced < entry.stopped);
         totals.extend((replaced > 0.0).then_some(("replaced", replaced)));
         let apart = ledger.groups.lists_apart(|who| ledger.presence.ends_attached(who));
         totals.extend(apart.map(|count| ("lists_apart", count)));

@@ -16,6 +16,8 @@ type Lists = BTreeMap<u64, Listing>;
 pub(crate) struct Groups {
     posts: Vec<Post>,
     by_id: FxHashMap<MessageId, usize>,
+    /// The post and the recipient of each copy.
+    copies: FxHashMap<MessageId, (usize, ResidentId)>,
     /// When the timeline first has anybody make each of these true of a group.
     grounds: FxHashMap<(u64, Fact), Micros>,
     lists: BTreeMap<ResidentId, Lists>,
@@ -85,12 +87,24 @@ impl Groups {
     pub fn copy(&mut self, copy: &AppMessage, findings: &mut Findings) {
         let Some(id) = &copy.post else { return };
         let Some(&index) = self.by_id.get(id) else { return findings.add(Fault::Invented, || describe(id)) };
+        self.copies.insert(copy.id.clone(), (index, copy.to));
         let post = &mut self.posts[index];
         if (post.from, post.digest) != (copy.from, copy.digest) {
             findings.add(Fault::Altered, || describe(id));
         }
         if !post.owed.remove(&copy.to) {
             findings.add(Fault::CopyToOutsider, || describe(id));
+        }
+    }
+
+    pub fn stop(&self, copy: &MessageId, findings: &mut Findings) {
+        let is_removed = |&(index, to): &(usize, ResidentId)| {
+            let Post { group, from, .. } = self.posts[index];
+            self.grounds.contains_key(&(group, Fact::Removed(to)))
+                && self.list_of(from, group).is_some_and(|list| !list.members.contains(&to))
+        };
+        if !self.copies.get(copy).is_some_and(is_removed) {
+            findings.add(Fault::StoppedWithoutCause, || describe(copy));
         }
     }
 

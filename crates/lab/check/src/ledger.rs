@@ -57,6 +57,8 @@ pub(crate) struct Entry {
     /// When a later check-in was sent that may take its place, and when its sender was told that one had.
     pub replaceable: Micros,
     pub replaced: Micros,
+    /// It then counts as replaced too, but its gap may turn missing at once.
+    pub stopped: Micros,
     /// Its place in the order of sending. The timeline's are odd, and an app's own stand between them.
     pub rank: u32,
     /// When a restore first brought it back as a draft, after it had been refused.
@@ -111,6 +113,7 @@ impl Entry {
             withheld: NEVER,
             replaceable: NEVER,
             replaced: NEVER,
+            stopped: NEVER,
             rank,
             revived: NEVER,
             is_sent_anew: false,

@@ -150,14 +150,14 @@ impl Conversation<'_> {
         for (pos, slot) in (1..).zip(slots) {
             let Some(index) = slot.owner else { continue };
             self.sends[index].shown = slot.shown;
-            let Entry { digest, expiry, .. } = self.sends[index];
+            let Entry { digest, expiry, stopped, .. } = self.sends[index];
             if slot.digest.is_some_and(|seen| seen != digest) {
                 self.fault(Fault::Altered, pos);
             }
             if clearly_before(slot.shown, all_marked) {
                 self.fault(Fault::GapUnmarked, pos);
             }
-            if clearly_before(slot.missing, expiry) {
+            if clearly_before(slot.missing, expiry.min(stopped)) {
                 self.fault(Fault::MissingEarly, pos);
             }
             if clearly_before(slot.skipped, self.sends[index].replaceable) {

@@ -122,7 +122,9 @@ impl Conversation<'_> {
             }
             if matches!(sight, Sight::Missing)
                 && let Some(slot) = slots.get(index)
-                && self.sent_by(slot.first_marked).all(|send| clearly_before(at, send.expiry))
+                && self
+                    .sent_by(slot.first_marked)
+                    .all(|send| clearly_before(at, send.expiry.min(send.stopped)))
             {
                 self.fault(Fault::MissingEarly, place.pos);
             }

@@ -16,6 +16,7 @@ pub(crate) enum Answer {
     Overdue(bool),
     Withheld,
     Replaced,
+    Stopped,
 }
 
 pub(crate) struct SenderRules {
@@ -36,7 +37,8 @@ impl SenderRules {
             | Answer::Delivered
             | Answer::Overdue(_)
             | Answer::Withheld
-            | Answer::Replaced => None,
+            | Answer::Replaced
+            | Answer::Stopped => None,
         };
         let memory = entry.memory;
         // Its app can't know that the life which it has forgotten sent this draft, or was refused it.
@@ -63,6 +65,7 @@ impl SenderRules {
                     Fault::ReplacedWithoutCause,
                     clearly_before(at, entry.replaceable) || memory.is_delivered,
                 ),
+                Answer::Stopped => (Fault::StoppedWithoutCause, memory.is_accepted),
                 Answer::Withheld => (Fault::WithheldWithoutCause, !memory.may_withhold),
             },
         ];
@@ -79,6 +82,9 @@ impl SenderRules {
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
             Answer::Overdue(is_so) => entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER },
             Answer::Replaced => entry.replaced = entry.replaced.min(at),
+            Answer::Stopped => {
+                (entry.replaced, entry.stopped) = (entry.replaced.min(at), entry.stopped.min(at))
+            }
             Answer::Withheld => (memory.is_given_up, entry.withheld) = (true, entry.withheld.min(at)),
         }
     }

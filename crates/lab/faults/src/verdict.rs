@@ -196,7 +196,7 @@ impl Prospects {
                 What::Accepted { id, .. } => _ = accepted.insert(id),
                 What::Refused { id, .. } => _ = tell(id, Fate::Refused),
                 What::Withheld { id } => _ = tell(id, Fate::Withheld),
-                What::Replaced { id } => {
+                What::Replaced { id } | What::Stopped { id } => {
                     tell(id, Fate::Replaced);
                     replaced.insert(id);
                 }

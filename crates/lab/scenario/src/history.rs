@@ -58,6 +58,10 @@ pub enum What {
     Replaced {
         id: MessageId,
     },
+    /// A copy of a post was stopped before a node had saved it, as its recipient was removed.
+    Stopped {
+        id: MessageId,
+    },
     /// The gap is a check-in that was replaced, so the app hides it.
     Skipped(Place),
 
@@ -166,6 +170,7 @@ impl<W: Write> HistoryWriter<W> {
                 self.about(if *is_so { "overdue" } else { "in_time" }, id, None)?
             }
             What::GapOverdue(place) => self.at("gap_overdue", place)?,
+            What::Stopped { id } => self.about("stopped", id, None)?,
             What::Replaced { id } => self.about("replaced", id, None)?,
             What::Skipped(place) => self.at("skipped", place)?,
             What::Posted { id } => self.about("posted", id, None)?,
@@ -267,7 +272,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 25] = [
+const EVENTS: [(&str, Read); 26] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
@@ -276,6 +281,7 @@ const EVENTS: [(&str, Read); 25] = [
     ("overdue", |line| Ok(What::Overdue { id: line.id()?, is_so: true })),
     ("in_time", |line| Ok(What::Overdue { id: line.id()?, is_so: false })),
     ("gap_overdue", |line| line.place().map(What::GapOverdue)),
+    ("stopped", |line| Ok(What::Stopped { id: line.id()? })),
     ("replaced", |line| Ok(What::Replaced { id: line.id()? })),
     ("skipped", |line| line.place().map(What::Skipped)),
     ("posted", |line| Ok(What::Posted { id: line.id()? })),

@@ -459,6 +459,7 @@ impl Town {
             Event::Refused { id, .. }
             | Event::Delivered { id }
             | Event::Replaced { id }
+            | Event::Cancelled { id }
             | Event::Expired { id, .. }
             | Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
                 app.unsettled.remove(&id)
@@ -500,6 +501,7 @@ impl Town {
                 let line = if lateness.overdue_by().is_some() { What::GapOverdue } else { What::Pending };
                 return positions.try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(line(it)))));
             }
+            Event::Cancelled { id } => What::Stopped { id: app.id(id) },
             Event::Replaced { id } => What::Replaced { id: app.id(id) },
             Event::Skipped { from, mut positions } => {
                 return positions

@@ -123,3 +123,21 @@ fn a_list_changes_only_as_somebody_asked_and_those_that_end_apart_are_counted() 
         [posting(), renamed().after(9.0, renaming)].map(|play| play.report().figures.get("lists_apart"));
     assert_eq!(apart, [Some(0.0), Some(2.0)]);
 }
+
+#[test]
+fn a_copy_is_stopped_only_while_it_is_unsaved_and_its_recipient_is_removed() {
+    let stopped = || What::Stopped { id: MessageId::Number(100) };
+    let unsent = || {
+        let [sight, saved] = [shown_in(7), accepted(100, 2)];
+        let play = posting().without(sight).without(saved).without(delivered(100));
+        play.replacing(accepted(3, 3), accepted(3, 2)).replacing(shown(3, 3), shown(3, 2))
+    };
+    let removing = |play: Play| {
+        let removal = by_ana(Deed::Edit { name: None, add: Vec::new(), remove: vec![BEN] });
+        play.after(5.2, removal).with(5.2, listed(ANA, "Family", &[ANA]))
+    };
+    removing(unsent()).with(5.5, stopped()).holds();
+    removing(unsent()).breaks(Fault::SilentlyDropped);
+    unsent().with(5.5, stopped()).breaks(Fault::StoppedWithoutCause);
+    removing(posting()).with(5.5, stopped()).breaks(Fault::StoppedWithoutCause);
+}

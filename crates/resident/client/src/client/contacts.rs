@@ -41,7 +41,7 @@ impl<S: Storage> Client<S> {
             if was == Trust::Blocked {
                 self.unblock_in_groups(now, *key);
             } else {
-                self.stop_posts_to(now, key, |_, is_saved| !is_saved)?;
+                self.stop_posts_to(now, key, |_, copy| !copy.is_accepted)?;
             }
         }
         Ok(())

@@ -262,6 +262,15 @@ impl<S: Storage> Client<S> {
             self.release(sealed.bundle);
         }
         conversation.sending.note_confirmed(run.last);
+        // A message names only a few runs, so the rest may need one more.
+        if conversation
+            .sending
+            .cancelled
+            .first()
+            .is_some_and(|(run, told_in)| run.is_replaced && told_in.is_none())
+        {
+            self.groups.owed_blanks.insert(conversation.contact.card.key);
+        }
         self.note_progress(now, conversation);
         Ok(())
     }

@@ -37,7 +37,7 @@ impl<S: Storage> Client<S> {
         let form = self.form_for(conversation, number, &message);
         let since_writing = self.since_writing(now, &message);
         let mut extras = self.extras_for(now, conversation, (number, &message), since_writing, &form);
-        extras.aside.withdrawn = self.tell_of_withdrawn(conversation, number, (&message, &body))?;
+        extras.aside.withdrawn = self.tell_of_withdrawn(conversation, number, &message)?;
         let (naming, stamp) = (self.naming_of(&message), self.stamp_for(number, &message, &extras)?);
         let may_ratchet =
             message.sealed.is_none() && !matches!(form, Form::Introduction { from: Sender::Aliased, .. });

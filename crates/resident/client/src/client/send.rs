@@ -97,6 +97,11 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn handle_admitted(&mut self, now: Instant, serial: u64) -> Result<(), Error> {
         match self.outbox.get(serial) {
+            Some(Outgoing { sealed: None, id, handle, .. })
+                if self.is_for_former_member(serial, handle)? =>
+            {
+                self.cancel(now, id).map(drop)
+            }
             Some(message @ Outgoing { sealed: None, .. }) if now < message.expiry => self
                 .with(message.handle, |client, conversation| client.seal(now, conversation, serial, message)),
             _ => Ok(()),

@@ -5,7 +5,7 @@ use harbor_bundle::Class;
 use super::Client;
 use crate::state::{Conversation, Outgoing};
 use crate::wire::{Cancelled, Withdrawn};
-use crate::{Body, Error, Storage};
+use crate::{Error, Storage};
 
 /// An emergency must stay short, so it leaves a run of many starts to another message.
 const EMERGENCY_ROOM_BYTES: usize = 12;
@@ -15,27 +15,22 @@ impl<S: Storage> Client<S> {
         &self,
         Conversation { handle, sending, .. }: &mut Conversation,
         number: u32,
-        (message, body): (&Outgoing, &Body),
+        message: &Outgoing,
     ) -> Result<Vec<Withdrawn>, Error> {
         let mut room_bytes = message.class.largest_body_bytes().saturating_sub(message.body_bytes as usize);
         if message.class == Class::Emergency {
             room_bytes = room_bytes.min(EMERGENCY_ROOM_BYTES);
         }
         let (is_new, mut told) = (number > sending.count, Vec::new());
-        let replaced = sending.cancelled.iter().take_while(|(run, _)| run.is_replaced).count();
-        let count = Cancelled::MOST.max(if is_new && body.check_in().is_some() { replaced } else { 0 });
-        for (place, (run, told_in)) in sending.cancelled.iter_mut().take(count).enumerate() {
-            // Only the first few are sure to fit, and to be in each later message too.
-            let is_sure = place < Cancelled::MOST;
-            *told_in = told_in.or((is_new && is_sure).then_some(number));
+        for (run, told_in) in sending.cancelled.iter_mut().take(Cancelled::MOST) {
+            *told_in = told_in.or(is_new.then_some(number));
             let mut marks = self.records.marks_going_back(*handle, run.first - 1..=run.last)?.into_iter();
             // A restore may have given its numbers out again.
             if run.last >= number || marks.next().is_some_and(|mark| mark != run.mark) {
                 continue;
             }
             let withdrawn = Withdrawn::new(*run, marks);
-            let bytes = if is_sure { withdrawn.encode_breaks().len() } else { 1 + withdrawn.encode().len() };
-            match room_bytes.checked_sub(bytes) {
+            match room_bytes.checked_sub(withdrawn.encode_breaks().len()) {
                 Some(left) => {
                     room_bytes = left;
                     told.push(withdrawn);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cancelled, Check, Withdrawn, encode, take};
+use super::{Check, Withdrawn, encode, take};
 use crate::Discard;
 use crate::seal::Print;
 
@@ -21,13 +21,10 @@ pub struct Aside {
 }
 
 impl Aside {
-    /// A byte says which fields follow, and in its top two bits how many runs were withdrawn. Each run
-    /// past those has a zero before it, with which no run begins, and they come first.
+    /// A byte says which fields follow, and in its top two bits how many runs were withdrawn.
     pub(super) fn put(&self, bytes: &mut Vec<u8>) {
         let start = bytes.len();
-        let (further, counted) =
-            self.withdrawn.split_at(self.withdrawn.len().saturating_sub(Cancelled::MOST));
-        bytes.push(u8::from(self.is_resealed) | (counted.len() as u8) << 6);
+        bytes.push(u8::from(self.is_resealed) | (self.withdrawn.len() as u8) << 6);
         let mut field = |bit: u8, value: Option<Vec<u8>>| {
             bytes[start] |= u8::from(value.is_some()) << bit;
             bytes.extend(value.unwrap_or_default());
@@ -37,8 +34,7 @@ impl Aside {
         field(3, self.former.as_ref().map(encode));
         field(4, self.check.map(|it| encode(&it.print)));
         field(5, self.check.and_then(|it| it.ratchet).as_ref().map(encode));
-        bytes.extend(further.iter().flat_map(|run| [vec![0], run.encode()].concat()));
-        bytes.extend(counted.iter().flat_map(Withdrawn::encode));
+        bytes.extend(self.withdrawn.iter().flat_map(Withdrawn::encode));
     }
 
     /// An empty one is left out.
@@ -54,22 +50,10 @@ impl Aside {
             settled: if has(2) { take(bytes)? } else { 0 },
             former: has(3).then(|| take(bytes)).transpose()?,
             check: has(4).then(|| check(bytes)).transpose()?,
-            withdrawn: take_runs(bytes, flags >> 6)?,
+            withdrawn: (0..flags >> 6).map(|_| Withdrawn::take(bytes)).collect::<Result<_, _>>()?,
         };
         Some(aside).filter(|it| *it != Self::default()).ok_or(Discard::Malformed)
     }
-}
-
-fn take_runs(bytes: &mut &[u8], mut count: u8) -> Result<Vec<Withdrawn>, Discard> {
-    let mut runs = Vec::new();
-    while count > 0 {
-        match bytes.strip_prefix(&[0]) {
-            Some(rest) if runs.len() < Cancelled::MOST_REPLACED => *bytes = rest,
-            _ => count -= 1,
-        }
-        runs.push(Withdrawn::take(bytes)?);
-    }
-    Ok(runs)
 }
 
 /// How a message that was written under version 4 or earlier is known in an envelope of that version.

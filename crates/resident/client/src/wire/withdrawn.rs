@@ -38,8 +38,6 @@ impl From<Cancelled> for (u32, u32, u16) {
 impl Cancelled {
     /// As many as always fit beside the largest body, if each is within one start.
     pub const MOST: usize = 3;
-    /// A check-in tells of more, as far as it has room.
-    pub const MOST_REPLACED: usize = 256;
 }
 
 /// A cancelled run, with the mark of each of its messages and of its parent.
@@ -112,7 +110,7 @@ impl Withdrawn {
         steps.flat_map(|((next, _), (number, mark))| encode(&(next - number, mark.0.to_be_bytes()))).collect()
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self) -> Vec<u8> {
         let (first, last, bits) = self.run.into();
         let count = (self.breaks.len() as u8) << 1 | u8::from(self.has_parent);
         [encode(&(first, last, bits.to_be_bytes(), count)), self.encode_breaks()].concat()

@@ -75,7 +75,8 @@ fn play(seed: u64, restored: &[usize]) {
 
     let screen = world.screen(B, A);
     let check = |holds: bool, fault: &str| assert!(holds, "seed {seed}, {restored:?}: {fault} in {screen:?}");
-    let row = |id: &MessageId| screen.iter().position(|it| *it == texts[&id.0]);
+    let row =
+        |id: &MessageId| screen.iter().position(|it| *id < MessageId::FIRST_OF_GROUPS && *it == texts[&id.0]);
     check(texts.values().all(|text| screen.iter().filter(|it| *it == text).count() < 2), "a double");
     check(saved(&world).iter().all(|id| read.contains(&texts[&id.0])), "a loss");
     check(saved(&world).iter().all(|&id| world.is_delivered(A, id)), "no receipt");
@@ -137,7 +138,8 @@ fn play_check_ins(seed: u64) {
 
     let screen = world.screen(B, A);
     let check = |holds: bool, fault: &str| assert!(holds, "seed {seed}: {fault} in {screen:?}");
-    let row = |id: &MessageId| screen.iter().position(|it| *it == texts[&id.0]);
+    let row =
+        |id: &MessageId| screen.iter().position(|it| *id < MessageId::FIRST_OF_GROUPS && *it == texts[&id.0]);
     check(screen.iter().all(|it| it != "?" && it != "-"), "a false gap");
     check(screen.is_sorted() || world.was_warned(B), "a silent disorder");
     check(lives.len() > 1 || !world.was_warned(B), "a false divider");

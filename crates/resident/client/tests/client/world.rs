@@ -446,7 +446,8 @@ impl World {
                 }
                 Event::Shown { from, pos, body, .. } if is_theirs(from) => (
                     *pos..pos + 1,
-                    Some(String::from_utf8(body.unpack().expect("it was packed")).expect("it is text")),
+                    Some(String::from_utf8(body.unpack().expect("it was packed")).expect("it is text"))
+                        .filter(|_| !matches!(body.in_group(), Some(harbor_client::InGroup::Upkeep(_)))),
                 ),
                 Event::Pending { from, positions } if is_theirs(from) => {
                     (positions.clone(), Some("?".into()))

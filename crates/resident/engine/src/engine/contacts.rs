@@ -120,7 +120,7 @@ impl Engine {
         let (claimed, printed) = self.their_card(text)?;
         let (card, is_walk_up) = (self.checked_card(printed)?, printed.is_walk_up);
         if name.trim().is_empty()
-            && self.store.group_names()?.iter().any(|it| it.was_known_as(claimed.trim()))
+            && self.store.group_names()?.iter().any(|it| it.is_accepted && it.was_known_as(claimed.trim()))
         {
             return Err(Problem::invalid(
                 "one of your groups has the name on this card; give the contact another",
@@ -149,9 +149,11 @@ impl Engine {
         client.add_contact(card, &name)?;
         client.hear_of_walk_up(&card.key, is_walk_up)?;
         // Whoever holds the old key now is no longer the person who was verified or accepted.
-        if let Some(holder) = holder.filter(|holder| holder.trust != Trust::Blocked) {
-            client.set_trust(now, &holder.card.key, harbor_client::Trust::Stranger)?;
-            client.stop_posts_to(now, &holder.card.key, |_, _| true)?;
+        if let Some(holder) = holder {
+            if holder.trust != Trust::Blocked {
+                client.set_trust(now, &holder.card.key, harbor_client::Trust::Stranger)?;
+            }
+            client.stop_all_posts_to(now, &holder.card.key)?;
         }
         client.drive(now)?;
         self.conversation(card)

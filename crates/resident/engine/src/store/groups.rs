@@ -68,7 +68,7 @@ impl Store {
 
     /// A group is a request, unless a contact or a desk has added the resident.
     fn accept_if_known(&self, group: GroupId, by: &ResidentKey) -> rusqlite::Result<()> {
-        let sql = "UPDATE contact SET trust = 'accepted' WHERE key = ?
+        let sql = "UPDATE contact SET trust = 'accepted', used_name = given_name WHERE key = ?
             AND (? OR (SELECT trust FROM contact WHERE key = ?) IN ('accepted', 'verified'))";
         self.run(sql, (hex::encode(party::group(group).0), self.is_desk(by), hex::encode(by.0)))
     }
@@ -89,6 +89,10 @@ impl Store {
             let is_me = member.card.key == group.me;
             self.run(sql, (&key, who, member.card.home.0, name, member.is_walk_up, is_me, Spelt(standing)))?;
         }
+        // Until she has used a name, the first that she saw stands for it.
+        let sql =
+            "UPDATE contact SET used_name = given_name WHERE key = ? AND used_name IS NULL AND is_joined";
+        self.run(sql, [&key])?;
         let sql =
             "UPDATE contact SET given_name = nullif(?, ''), is_joined = ?, is_from_backup = ? WHERE key = ?";
         self.run(

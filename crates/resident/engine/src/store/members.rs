@@ -23,9 +23,10 @@ pub struct SentCopy {
 pub struct GroupNames {
     pub key: String,
     pub present: String,
-    /// When the resident last wrote to it or named it, unless she has left.
+    /// When a contact added the resident, or she last wrote to it or named it, unless she has left.
     used: Option<String>,
     pub is_joined: bool,
+    pub is_accepted: bool,
 }
 
 impl GroupNames {
@@ -59,7 +60,7 @@ impl Store {
     }
 
     pub fn group_names(&self) -> rusqlite::Result<Vec<GroupNames>> {
-        let sql = "SELECT contact.key, coalesce(given_name, ''), used_name, is_joined
+        let sql = "SELECT contact.key, coalesce(given_name, ''), used_name, is_joined, trust = 'accepted'
             FROM member JOIN contact ON contact.key = group_key WHERE is_me AND coalesce(given_name, used_name) IS NOT NULL";
         self.rows(sql, [], |row| {
             Ok(GroupNames {
@@ -67,6 +68,7 @@ impl Store {
                 present: row.get(1)?,
                 used: row.get(2)?,
                 is_joined: row.get(3)?,
+                is_accepted: row.get(4)?,
             })
         })
     }

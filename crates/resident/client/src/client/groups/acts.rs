@@ -9,7 +9,7 @@ use super::list::{Author, ENTRIES_A_PIECE, Entry, List, MOST_ENTRIES, Piece, Sum
 use super::word::{Said, Word};
 use crate::client::Client;
 use crate::seal::{Secret, is_usable};
-use crate::state::Table;
+use crate::state::{Outgoing, Table};
 use crate::{
     Body, Error, Event, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, LONGEST_NAME_BYTES,
     MOST_MEMBERS, Member, MessageId, Post, Storage, Trust,
@@ -84,17 +84,30 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    /// Cancels the copies of posts for this key that `which` picks, by their group and whether a node has saved them.
-    pub fn stop_posts_to(
+    /// Cancels every unconfirmed copy of a post for this key.
+    pub fn stop_all_posts_to(&mut self, now: Instant, key: &ResidentKey) -> Result<(), Error> {
+        self.stop_posts_to(now, key, |_, _| true)
+    }
+
+    /// Whether this draft is a copy for someone who is no longer in its group.
+    pub(in crate::client) fn is_for_former_member(&self, serial: u64, handle: u32) -> Result<bool, Error> {
+        let Some(replica) = self.posted_to(serial)?.and_then(|id| self.groups.replicas.get(&id)) else {
+            return Ok(false);
+        };
+        let key = self.book.read(&self.records, handle, |known| known.contact.card.key)?;
+        Ok(replica.list.turn_of(&key) > 0 && !replica.list.has(&key))
+    }
+
+    pub(in crate::client) fn stop_posts_to(
         &mut self,
         now: Instant,
         key: &ResidentKey,
-        which: impl Fn(GroupId, bool) -> bool,
+        which: impl Fn(GroupId, &Outgoing) -> bool,
     ) -> Result<(), Error> {
         let Some(handle) = self.book.handle_of(key) else { return Ok(()) };
         for (serial, message) in self.outbox.unexpired(now).into_iter().filter(|(_, it)| it.handle == handle)
         {
-            if self.posted_to(serial)?.is_some_and(|group| which(group, message.is_accepted)) {
+            if self.posted_to(serial)?.is_some_and(|group| which(group, &message)) {
                 self.cancel(now, message.id)?;
             }
         }

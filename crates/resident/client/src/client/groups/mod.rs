@@ -26,7 +26,7 @@ use replica::Replica;
 use word::{Said, Word};
 
 use super::Client;
-use crate::state::{Records, Table};
+use crate::state::{Outgoing, Records, Table};
 use crate::{
     Body, Card, Draft, Error, Event, Group, GroupChange, GroupEvent, GroupId, MessageId, RecordKey, Storage,
     Trust,
@@ -35,12 +35,16 @@ use crate::{
 const MOST_GROUPS: usize = 1024;
 /// Keys are free, so strangers can't take the room that the resident and her contacts may need.
 const MOST_GROUPS_FOR_STRANGERS: usize = 256;
+/// A word about this is a *blank*: every app that knows of groups confirms it, shows nothing and answers nothing.
+const NO_GROUP: GroupId = GroupId([0xff; 6]);
 
 #[derive(Default)]
 pub struct Groups {
     replicas: BTreeMap<GroupId, Replica>,
     /// What blocked people have said since the last commit.
     overheard: Vec<(ResidentKey, Said)>,
+    /// Those who are owed a message only for what each one says of replaced check-ins.
+    pub owed_blanks: BTreeSet<ResidentKey>,
     is_device_full: bool,
 }
 
@@ -159,12 +163,22 @@ impl<S: Storage> Client<S> {
             }
         }
         for index in 0..self.events.staged.len() {
-            if let Event::Group(GroupEvent::Changed { group, .. }) = &self.events.staged[index] {
-                let id = group.id;
-                let gone = group.former.iter().map(|it| it.card.key);
-                for key in Vec::from_iter(gone) {
-                    self.stop_posts_to(now, &key, |group, is_saved| group == id && !is_saved)?;
+            if let Event::Group(GroupEvent::Changed { group, by, .. }) = &self.events.staged[index] {
+                let (id, is_ours) = (group.id, *by == Some(me));
+                // A draft is judged again as it is sealed, since the next word may undo another's removal.
+                let is_stopped = |group, copy: &Outgoing| {
+                    group == id && !copy.is_accepted && (is_ours || copy.sealed.is_some())
+                };
+                for gone in self.group(id).map(|it| it.former).unwrap_or_default() {
+                    self.stop_posts_to(now, &gone.card.key, is_stopped)?;
                 }
+            }
+        }
+        while self.may_keep_up()
+            && let Some(key) = self.groups.owed_blanks.pop_first()
+        {
+            if self.trust_of(&key)? != Trust::Blocked {
+                self.say(now, (NO_GROUP, &mut Replica::default()), key, Word::Unlisted(0))?;
             }
         }
         let is_due = |replica: &Replica| replica.deadline().is_some_and(|at| at <= now) && self.may_keep_up();
@@ -220,6 +234,7 @@ impl<S: Storage> Client<S> {
         };
         if from.is_stand_in()
             || from == me
+            || id == NO_GROUP
             || !self.groups.replicas.contains_key(&id) && !self.make_room(most)
         {
             return Ok(None);

@@ -2,6 +2,7 @@
 
 -- Of a group: the name under which the resident last wrote to it, or which she gave it.
 ALTER TABLE contact ADD used_name TEXT;
+UPDATE contact SET used_name = given_name WHERE is_joined;
 -- JSON, of an erased line that Family still rests on: its state, and the kind of its item. It has no words.
 ALTER TABLE message ADD husk TEXT;
 CREATE INDEX message_husk ON message (contact) WHERE husk IS NOT NULL;
