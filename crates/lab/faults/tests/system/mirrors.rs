@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use harbor_bundle::Class;
 use harbor_region::{LinkId, NodeId};
-use harbor_scenario::{Action, DiskState, Paths, StartDisk};
+use harbor_scenario::{Action, DiskState, Paths, ResidentId, StartDisk, What};
 
 use crate::story::*;
 
@@ -74,4 +75,37 @@ fn a_text_outlives_two_losses_of_its_gateways_disk() {
 #[test]
 fn a_text_outlives_two_losses_of_its_gateways_disk_while_its_mirrors_hangs() {
     lose_a_disk_twice(DiskState::Slow(Duration::from_secs(600)));
+}
+
+#[test]
+fn a_copy_does_not_wait_behind_those_of_mail_that_is_less_urgent_or_crosses_anyway() {
+    for (class, others_home) in [(Class::Emergency, 0), (Class::Emergency, 1), (Class::Normal, 1)] {
+        let mut story =
+            Story::new([0, 0], &[(0, 1, "carrier = 'satellite', rate_bps = 9600, delay_ms = 300")], &[]);
+        story.crowd = vec![0, others_home];
+        let others = [ResidentId(3), ResidentId(4)];
+        [BOB, others[1]].into_iter().for_each(|resident| story.at(1, Action::Move { resident, node: None }));
+        (0..600).for_each(|_| _ = story.send(30, others, 200));
+        story.send_as(class, 40, [ANN, BOB], 100);
+        story.at(42, Action::Move { resident: ANN, node: None });
+        story.at(42, Action::Move { resident: others[0], node: None });
+        story.at(80, Action::Kill(vec![NodeId(0)]));
+        story.go(90, BOB, 1);
+        let history = story.play(300, &[]).history;
+        let is_shown =
+            history.iter().any(|it| matches!(&it.what, What::Shown { place, .. } if place.to == BOB));
+        assert!(is_shown, "{class:?} {others_home}");
+    }
+}
+
+#[test]
+fn a_mirror_with_a_slow_disk_keeps_what_it_has_handed_back() {
+    ["103100184", "mirror_hung", "mirror_slow_wrongly_passes"]
+        .into_iter()
+        .for_each(crate::stranded::play_open);
+}
+
+#[test]
+fn a_ward_and_its_mirror_do_not_both_give_up_custody() {
+    crate::stranded::play_open("211004176");
 }

@@ -77,8 +77,11 @@ impl Apps {
         while let Some(&(since, key)) = self.aside.0.first() {
             let is_there = (cx.custody.index.get(key))
                 .is_some_and(|entry| (entry.role, entry.place) == (Role::Transit, Place::Kept(since)));
+            let (live_bytes, most_bytes) =
+                (cx.custody.store_stats().live_bytes, cx.custody.quota_bytes() / 100 * FULLEST_PERCENT);
+            // Mirrors' copies give way too, so as much again of those doesn't count.
             let has_room = !cx.custody.needs_room_of_aside()
-                && cx.custody.store_stats().live_bytes < cx.custody.quota_bytes() / 100 * FULLEST_PERCENT;
+                && live_bytes < most_bytes + cx.custody.copy_bytes().min(most_bytes);
             if is_there && has_room && self.aside.0.len() <= MOST_BUNDLES {
                 return;
             }

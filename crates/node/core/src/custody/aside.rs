@@ -12,6 +12,8 @@ pub struct Aside {
     pub bytes: u64,
     copy_bytes: u64,
     spare_copy_bytes: u64,
+    /// The rest of those copies, during an exchange.
+    exchanged_bytes: u64,
     /// The store had no room for a bundle that was promised theirs.
     pub is_in_the_way: bool,
 }
@@ -59,6 +61,19 @@ impl<D: Disk> Custody<D> {
         if bytes > before {
             self.timekeeper.note_bundle();
         }
+    }
+
+    /// A copy is about to become a bundle of this size, which leaves the store no fuller. So if both fit for a moment, no
+    /// copies count against it. Otherwise those of one ward could keep each other out for good.
+    pub fn begin_exchange(&mut self, sealed_bytes: u64) {
+        if self.store.room_bytes() >= self.room_to_pass(sealed_bytes) {
+            self.aside.exchanged_bytes = self.aside.copy_bytes - self.aside.spare_copy_bytes;
+            self.aside.bytes += self.aside.exchanged_bytes;
+        }
+    }
+
+    pub fn end_exchange(&mut self) {
+        self.aside.bytes -= std::mem::take(&mut self.aside.exchanged_bytes);
     }
 
     /// Whether all that is aside must go, however empty the store is.

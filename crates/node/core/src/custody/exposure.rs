@@ -1,6 +1,7 @@
 //! The bundles that are *exposed*: no other node's disk is known to have them, so they want a mirror.
 //!
-//! A resident's message is exposed until it is kept only for repair. So is whatever stands for it on this same disk: a
+//! A resident's message is exposed until another has taken it, and again whenever its repair has to wait here.
+//! So is whatever stands for it on this same disk: a
 //! train, or a copy that has come back. Another node's message is exposed once it has to wait here, as its origin may lose its
 //! disk meanwhile, and can't say so. That copy is probably a third, so it has a lower [`Rank`].
 
@@ -82,7 +83,7 @@ impl Bits {
 }
 
 impl<D: Disk> Custody<D> {
-    pub fn set_exposed(&mut self, key: Key, is_exposed: bool) {
+    pub(super) fn set_exposed(&mut self, key: Key, is_exposed: bool) {
         self.exposure.thirds.set(key, false);
         if self.exposure.has(key) != is_exposed
             && let Some(entry) = self.index.get(key)
@@ -103,7 +104,9 @@ impl<D: Disk> Custody<D> {
     /// For a bundle that may stay here for long. A receipt or a note that is lost is made again.
     pub fn note_wait(&mut self, key: Key, entry: &Entry) {
         let is_receipt = matches!(entry.first_lane(), Lane::Receipt | Lane::UrgentReceipt);
-        if entry.role == Role::Transit && !is_receipt && !is_spare(entry) {
+        if entry.role == Role::OwnMessage {
+            self.expose(key, Rank::Second);
+        } else if entry.role == Role::Transit && !is_receipt && !is_spare(entry) {
             self.expose(key, Rank::Third);
         }
     }

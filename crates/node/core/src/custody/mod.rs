@@ -336,12 +336,27 @@ impl<D: Disk> Custody<D> {
         None
     }
 
-    /// Keeps a bundle only for repair. The store's flag saves a restart from sending another copy at once.
+    /// Keeps a bundle that another has taken.
     pub fn keep(&mut self, key: Key, since: Second) {
+        self.stop_carrying(key, since);
+        self.note_taken(key);
+    }
+
+    /// Whether it is kept, or is being sent again after that.
+    pub fn is_for_repair(&self, key: Key) -> bool {
+        self.store.is_flagged(key) || self.index.get(key).is_some_and(|it| matches!(it.place, Place::Kept(_)))
+    }
+
+    fn stop_carrying(&mut self, key: Key, since: Second) {
         self.index.update(key, |entry| {
             (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false));
         });
         self.set_trail(key, Trail::NONE);
+    }
+
+    /// Another record, node or app has it now. Nothing else ends the exposure of a sound record. The store's flag says so
+    /// after a restart, and saves that from sending another copy at once.
+    fn note_taken(&mut self, key: Key) {
         self.store.flag(key);
         self.set_exposed(key, false);
         self.stop_counting(key);

@@ -75,13 +75,14 @@ impl<D: Disk> Custody<D> {
         };
         let merged = Route { standing, ..course.onto(held.bundle.route.clone()) };
         let is_spare = self.store.is_flagged(key);
-        // No first copy ever becomes a repair, so this can't be ours come back.
-        if is_repair && !holds_repair && !is_spare && matches!(entry.place, Place::Leaving(_)) {
-            return Some(key);
-        }
         let is_first_return = !held.has_returned
             && self.exposure.has(key)
             && !is_file(held.bundle.envelope.sealed.len() as u64);
+        // A first copy becomes a repair only at a mirror that has it for repair too, whose word of that may follow.
+        let may_be_ours = !is_repair || holds_repair || is_spare || is_first_return && entry.is_own();
+        if !may_be_ours && matches!(entry.place, Place::Leaving(_)) {
+            return Some(key);
+        }
         if is_spare || is_first_return || merged != held.bundle.route {
             (held.bundle.route, held.has_returned) = (merged, true);
             let claim = Claim::of(held.bundle.envelope.kind, standing);
@@ -206,9 +207,18 @@ impl<D: Disk> Custody<D> {
         if entry.role != Role::OwnMessage {
             return self.discard(key);
         }
+        let is_declined = self.offers.round(key).is_some_and(|round| !round.placed);
+        self.await_receipt(now, key, entry);
+        if !is_declined {
+            self.note_taken(key);
+        }
+    }
+
+    /// Leaves a resident's message to repair. Nobody is known to have taken it, so it stays exposed, also after a restart.
+    pub fn await_receipt(&mut self, now: Instant, key: Key, entry: &Entry) {
         let second = self.clock.second(now);
         self.offers.forget(key);
-        self.keep(key, second);
+        self.stop_carrying(key, second);
         self.review_at(second + if entry.lane.is_urgent() { FIRST_URGENT_REVIEW } else { FIRST_REVIEW });
     }
 

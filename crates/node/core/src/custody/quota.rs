@@ -291,7 +291,7 @@ impl<D: Disk> Custody<D> {
             && self.store.room_bytes() + self.aside.bytes >= self.room_to_pass(sealed_bytes)
     }
 
-    fn room_to_pass(&self, file_bytes: u64) -> u64 {
+    pub(super) fn room_to_pass(&self, file_bytes: u64) -> u64 {
         file_bytes + self.quota_bytes / 100 * BESIDE_PASSING_FILE_PERCENT
     }
 

@@ -44,6 +44,10 @@ fn start_of(name: Name, row: &[u8]) -> Option<Record> {
     matches!(name, (Item::Message { .. }, 0)).then(|| Some(Record::decode_header(row)?.0))?
 }
 
+fn is_emergency(name: Name, row: &[u8]) -> bool {
+    start_of(name, row).is_some_and(|it| it.bundle.envelope.kind == Kind::Emergency)
+}
+
 #[derive(Clone, Copy)]
 pub struct Copy {
     key: Key,
@@ -102,7 +106,7 @@ impl Copies {
     /// Takes up a record at the start. False if it is no copy.
     pub fn replay(&mut self, key: Key, record: &[u8]) -> bool {
         let Some((Header { ward, run, name, .. }, row)) = decode(record) else { return false };
-        let is_emergency = start_of(name, row).is_some_and(|it| it.bundle.envelope.kind == Kind::Emergency);
+        let is_emergency = is_emergency(name, row);
         let rank = self.rank_of(ward, name, row);
         let bytes = (record.len() + RECORD_OVERHEAD_BYTES) as u32;
         let earlier = self.forget(ward, name);
@@ -132,17 +136,22 @@ impl Copies {
         start_of(name, row).map(|record| record.rank()).or_else(of_first).unwrap_or(Rank::Second)
     }
 
-    /// Third copies leave the second ones their whole share.
-    fn fits(&self, room: Room, item: Item, rank: Rank, bytes: u64) -> bool {
-        let kept_bytes = match rank {
-            Rank::Second => 0,
-            Rank::Third => rows::share_bytes(room.quota_bytes, false).min(room.limit_bytes),
+    /// Third copies leave room for second ones, files for texts, and texts for emergencies.
+    fn fits(&self, room: Room, ward: NodeId, name @ (item, piece): Name, row: &[u8]) -> bool {
+        let (Room { quota_bytes, limit_bytes, takes_files }, rank) = (room, self.rank_of(ward, name, row));
+        // A file that can't fit is refused at its first piece.
+        let bytes = row.len() as u64 * u64::from(item.pieces() - 1 - piece).max(1);
+        let left_bytes = match item.is_file() {
+            true => (quota_bytes / 16).min(limit_bytes / 4),
+            false if is_emergency(name, row) || matches!(item, Item::Call { .. }) => 0,
+            false => limit_bytes / 32,
         };
-        let share_bytes =
-            rows::share_bytes(room.quota_bytes, item.is_file()).min(room.limit_bytes - kept_bytes);
+        let for_seconds_bytes = if rank == Rank::Third { quota_bytes / 8 } else { 0 };
+        let share_bytes = rows::share_bytes(quota_bytes, rank, item.is_file())
+            .min(limit_bytes.saturating_sub(for_seconds_bytes));
         self.count < rows::most_items(rank)
-            && (room.takes_files || !item.is_file())
-            && self.bytes() + bytes <= room.limit_bytes
+            && (takes_files || !item.is_file())
+            && self.bytes() + bytes + left_bytes <= limit_bytes
             && self.bytes_by_rank[rank as usize] + bytes <= share_bytes
     }
 
@@ -168,6 +177,13 @@ impl Copies {
     pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Rank)> {
         let run = self.runs.get(&ward).copied();
         self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, copy)| (item, copy.rank))
+    }
+
+    pub fn is_yielding(&self, ward: NodeId, item: Item) -> bool {
+        self.held
+            .get(&ward)
+            .and_then(|held| held.range((item, 0)..).next())
+            .is_some_and(|it| it.1.is_yielding)
     }
 
     /// Returns about how much room that will make.
@@ -299,8 +315,8 @@ impl Copies {
                     *copy = Copy { run, is_owed: false, was_sent_back: false, is_yielding: false, ..*copy }
                 }
                 (Some(row), None) => {
-                    let has_room = self.fits(room, item, self.rank_of(ward, name, &row), row.len() as u64)
-                        && (!item.is_file() || shelf.has_spare_room());
+                    let has_room =
+                        self.fits(room, ward, name, &row) && (!item.is_file() || shelf.has_spare_room());
                     if !(has_room && self.put(shelf, ward, run, name, &row)) {
                         refused.push(item);
                     }

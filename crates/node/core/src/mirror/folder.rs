@@ -9,7 +9,7 @@ use harbor_store::{Config, Disk, Error, Store};
 use harbor_sync::{Pace, Peer};
 
 use super::copies::{Copies, Room, Shelf};
-use super::rows::{self, Name};
+use super::rows::Name;
 use crate::post;
 
 /// It has one ward, whose number a plan may change.
@@ -20,37 +20,39 @@ pub struct SecondFolder<D> {
     store: Store<D>,
     copies: Copies,
     peer: Peer<Name>,
-    room: Room,
 }
 
 impl<D: Disk> SecondFolder<D> {
-    /// `quota_bytes` is the node's, of which its files take at most a quarter as much again.
+    /// `quota_bytes` is the node's, and its files take at most as much again. Each letter says it anew.
     pub fn open(disk: D, quota_bytes: u64, seed: u64) -> Result<Self, Error> {
         let (mut copies, mut peer) = (Copies::default(), Peer::new(seed, Pace::LINK));
-        let config = Config { quota_bytes: 2 * rows::share_bytes(quota_bytes, false), seed };
-        let room = Room { quota_bytes, limit_bytes: config.quota_bytes / 4 * 3, takes_files: true };
+        let config = Config { quota_bytes, seed };
         let store = Store::open(disk, config, |key, record| _ = copies.replay(key, record))?;
         peer.meet();
-        Ok(Self { store, copies, peer, room })
+        Ok(Self { store, copies, peer })
     }
 
     /// `now` counts from the opening.
     pub fn handle_letter(&mut self, now: Instant, letter: &[u8]) {
-        let Ok(letter) = postcard::from_bytes(letter) else { return };
+        let Ok((quota_bytes, letter)) = postcard::from_bytes(letter) else { return };
+        self.store.set_quota(quota_bytes);
         let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
-        // The disk may be the store's own, which needs its last room more.
-        let has_room = shelf.has_spare_room();
-        let room = if has_room { self.room } else { Room { limit_bytes: 0, ..self.room } };
+        let limit_bytes = if shelf.has_spare_room() { quota_bytes / 6 * 5 } else { 0 };
+        let room = Room { quota_bytes, limit_bytes, takes_files: true };
         self.copies.hear(now, &mut shelf, (WARD, &mut self.peer), letter, room);
-        for (item, _) in Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| !has_room)) {
-            self.copies.remove(shelf.store, WARD, item);
-            item.names().for_each(|name| self.peer.note_change(name));
-        }
     }
 
     /// Ask after each commit, and at the deadline.
     pub fn poll_letters(&mut self, now: Instant) -> Vec<Bytes> {
         let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
+        // The disk may be the store's own, which needs its last room more.
+        if !shelf.has_spare_room() {
+            let items = self.copies.spare_items(WARD).filter(|it| !self.copies.is_yielding(WARD, it.0));
+            for (item, _) in Vec::from_iter(items) {
+                self.copies.begin_yielding(WARD, item);
+                self.peer.note_change((item, 0));
+            }
+        }
         self.copies.letters(now, &mut shelf, (WARD, &mut self.peer)).iter().map(post::encode).collect()
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
-use harbor_store::{Disk, Error, Mark};
+use harbor_store::{Disk, Error, Key, Mark};
 use harbor_sync::{Pace, Peer};
 
 use super::copies::{Copies, Copy, Room, Shelf};
@@ -53,8 +53,14 @@ struct Ward {
     acted_on: Option<(Instant, usize)>,
     discharged_at: Option<Instant>,
     next_action: Option<Instant>,
-    /// The messages that are in custody here now, each with the mark at which that is durable.
-    sent: BTreeMap<Item, (Mark, Run)>,
+    sent: BTreeMap<Item, Successor>,
+}
+
+/// The record in custody here that stands for a copy, once it is durable.
+struct Successor {
+    key: Key,
+    mark: Mark,
+    run: Run,
 }
 
 impl Guardian {
@@ -176,10 +182,20 @@ impl Ward {
         copies: &mut Copies,
         deposits: &mut Deposits,
     ) {
+        // A ward that is back may be given those very records, and counts on the copies that it finds here.
+        if self.is_sound() {
+            self.sent.clear();
+        } else if self.is_reached {
+            self.sent.retain(|item, successor| {
+                let held = cx.custody.index.get(successor.key).map(|entry| entry.fingerprint);
+                matches!(item, Item::Message { tag, .. } if held == Some(tag.fingerprint()))
+            });
+        }
         // A crash could keep a copy's removal and tear the record that stands for it, so the copy goes only now.
         let durable = cx.custody.store_mut().durable();
-        for (item, (_, run)) in self.sent.extract_if(.., |_, (mark, _)| *mark <= durable) {
+        for (item, Successor { run, .. }) in self.sent.extract_if(.., |_, it| it.mark <= durable) {
             copies.remove(cx.custody.store_mut(), node, item);
+            item.names().for_each(|name| self.peer.note_change(name));
             if let Item::Message { pieces: 1, tag } = item {
                 copies.put(&mut shelf(cx), node, run, (Item::Sent(tag), 0), &[]);
                 self.peer.note_change((Item::Sent(tag), 0));
@@ -215,7 +231,10 @@ impl Ward {
                 break;
             }
             match send_on(cx, node, item, copies, deposits) {
-                Outcome::InCustody => _ = self.sent.insert(item, (cx.custody.store_mut().mark(), copy.run)),
+                Outcome::InCustody(key) => {
+                    self.sent
+                        .insert(item, Successor { key, mark: cx.custody.store_mut().mark(), run: copy.run });
+                }
                 Outcome::Done => copies.remove(cx.custody.store_mut(), node, item),
                 Outcome::NotYet => {
                     again = Some(cx.now + TRY_AGAIN);
@@ -230,7 +249,7 @@ impl Ward {
 }
 
 enum Outcome {
-    InCustody,
+    InCustody(Key),
     /// Nothing more can be done with it.
     Done,
     NotYet,
@@ -253,15 +272,16 @@ fn send_on<D: Disk>(
         }
         (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
             let (rank, had_arrived) = (record.rank(), record.bundle.route.target == ward);
-            let Some(key) = cx.take_over(record.bundle, rank) else {
-                return Outcome::NotYet;
-            };
+            cx.custody.begin_exchange(record.bundle.envelope.sealed.len() as u64);
+            let key = cx.take_over(record.bundle, rank);
+            cx.custody.end_exchange();
+            let Some(key) = key else { return Outcome::NotYet };
             if had_arrived && rank == Rank::Third {
                 // It has made its journey once, so the operator is not told that it is stuck.
                 cx.custody.index.update(key, |entry| entry.tries = entry.tries.max(1));
             }
             cx.tally.count("sent_for_ward");
-            return Outcome::InCustody;
+            return Outcome::InCustody(key);
         }
         _ => {}
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use harbor_store::Disk;
-use harbor_sync::{Peer, Table};
+use harbor_sync::{Peer, Table, Turn};
 
 use super::returns::Returns;
 use super::rows::{self, Item, Name, PIECE_BYTES};
@@ -23,8 +23,9 @@ use crate::custody::{Custody, Rank, Record, Tag, record};
 pub const SHUNNING: Duration = Duration::from_secs(60);
 /// Texts wait behind the pieces of files that are under way.
 const MOST_PIECES_UNDER_WAY: usize = 2;
-/// A file is not worth more of a link's time.
-const LONGEST_CROSSING: Duration = Duration::from_secs(30);
+/// An emergency's copy waits behind those pieces too. So where one takes longer than the first of these, a file is
+/// copied only if all of it would cross within the second.
+const LONGEST_CROSSINGS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
 
 /// What a ward wants a copy of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,27 +121,29 @@ impl Holder {
         let rank = original.rank(cx.custody);
         self.full_until[rank as usize][usize::from(is_file)] <= cx.now
             && self.given.len() < rows::most_items(rank)
-            && self.bytes[rank as usize] + u64::from(bytes) <= rows::share_bytes(quota_bytes, is_file)
-            && (!is_file || rows::crossing(cx, node, bytes as usize) <= LONGEST_CROSSING)
+            && self.bytes[rank as usize] + u64::from(bytes) <= rows::share_bytes(quota_bytes, rank, is_file)
+            && (!is_file
+                || !is_far(cx, node, bytes)
+                || rows::crossing(cx, node, PIECE_BYTES) <= LONGEST_CROSSINGS[0])
     }
 
-    pub fn give(&mut self, original: Original, rank: Rank, bytes: u32) {
+    pub fn give(&mut self, original: Original, rank: Rank, bytes: u32, turn: Turn) {
         if self.given.insert(original, bytes).is_none() {
             self.thirds.extend((rank == Rank::Third).then_some(original));
             self.bytes[rank as usize] += u64::from(bytes);
         }
-        original.item(bytes).names().for_each(|name| self.send(name));
+        original.item(bytes).names().for_each(|name| self.send(name, turn));
     }
 
     /// For a row that the holder says it lacks, as when it has had to make room.
-    pub fn give_again(&mut self, name: Name) {
+    pub fn give_again(&mut self, name: Name, turn: Turn) {
         if self.is_given(name.0) && !self.peer.owes(name) && !self.waiting.contains(&name) {
-            self.send(name);
+            self.send(name, turn);
         }
     }
 
-    fn send(&mut self, name: Name) {
-        if name.0.is_file() { self.waiting.push_back(name) } else { self.peer.note_change(name) }
+    fn send(&mut self, name: Name, turn: Turn) {
+        if name.0.is_file() { self.waiting.push_back(name) } else { self.peer.note_change_in(turn, name) }
     }
 
     pub fn take_back(&mut self, original: Original) {
@@ -198,6 +201,13 @@ impl Holder {
             self.under_way.push(name);
         }
     }
+}
+
+/// Whether a file would be on one disk for long, while its copy crossed to this node.
+pub fn is_far<D>(cx: &mut Context<D>, node: NodeId, bytes: u32) -> bool {
+    bytes as usize > PIECE_BYTES
+        && node != cx.me
+        && rows::crossing(cx, node, bytes as usize) > LONGEST_CROSSINGS[1]
 }
 
 fn is_given(given: &BTreeMap<Original, u32>, item: Item) -> bool {

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{BundleId, Instant};
+use harbor_bundle::{BundleId, Instant, Lane};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Mark};
-use harbor_sync::Message;
+use harbor_sync::{Message, Turn};
 
-use super::holders::{Holder, Original, SHUNNING, View};
+use super::holders::{Holder, Original, SHUNNING, View, is_far};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
@@ -214,24 +214,37 @@ impl Mirroring {
         if matches!(original, Original::Call(_)) && self.sound != [me] {
             return;
         }
-        let choices = self.sound.iter().map(|&node| (node, &self.holders[&node]));
-        let choice = choices
-            .filter(|&(node, it)| it.given.contains_key(&original) || it.has_room(cx, node, original, bytes))
-            .min_by_key(|&(node, holder)| (node == me, now < holder.slow_until));
-        match (choice.map(|(node, holder)| (node, holder.given.contains_key(&original))), original) {
-            (Some((_, true)) | None, _) => {}
-            (Some((node, _)), Original::Message(tag))
-                if let Some(entry) = cx.custody.exposed(tag).filter(|_| is_file(bytes.into()))
-                    && is_crossing_to(cx, tag, &entry, node) =>
-            {
-                self.put_off(cx, tag, &entry)
+        let mut choices = self.sound.clone();
+        choices.retain(|node| {
+            let holder = &self.holders[node];
+            holder.given.contains_key(&original) || holder.has_room(cx, *node, original, bytes)
+        });
+        choices
+            .sort_by_key(|&node| (node == me, is_far(cx, node, bytes), now < self.holders[&node].slow_until));
+        if let Some(&best) = choices.first() {
+            self.give(cx, best, original, bytes);
+            if is_far(cx, best, bytes) && self.holders[&best].owes(original) && choices.contains(&me) {
+                self.give(cx, me, original, bytes);
             }
-            (Some((node, _)), _) => self.holder(cx, node).give(original, original.rank(cx.custody), bytes),
         }
         // A better holder may have room by then.
         if self.sound.first().is_some_and(|best| !self.holders[best].given.contains_key(&original)) {
             self.search_by(now + SHUNNING);
         }
+    }
+
+    fn give<D: Disk>(&mut self, cx: &mut Context<D>, node: NodeId, original: Original, bytes: u32) {
+        if self.holders[&node].given.contains_key(&original) {
+            return;
+        }
+        if let Original::Message(tag) = original
+            && let Some(entry) = cx.custody.exposed(tag).filter(|_| is_file(bytes.into()))
+            && is_crossing_to(cx, tag, &entry, node)
+        {
+            return self.put_off(cx, tag, &entry);
+        }
+        let turn = turn(cx, Some(original), node);
+        self.holder(cx, node).give(original, original.rank(cx.custody), bytes, turn);
     }
 
     fn hear<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, node: NodeId, letter: ToWard) {
@@ -244,7 +257,7 @@ impl Mirroring {
         let (mut is_stored, mut mark) = (true, Mark::default());
         for (name, row) in heard.rows {
             match (name.0, row) {
-                (_, None) => holder.give_again(name),
+                (_, None) => holder.give_again(name, turn(cx, Original::of(name.0), node)),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
                 (Item::Call { .. }, _) if node != cx.me => {}
                 (_, Some(row)) => {
@@ -299,7 +312,9 @@ impl Mirroring {
         for (node, message) in letters {
             let letter = ToHolder { run: cx.ties.run, message };
             match &mut self.folder {
-                Some(folder) if node == cx.me => folder.outgoing.push_back(post::encode(&letter)),
+                Some(folder) if node == cx.me => {
+                    folder.outgoing.push_back(post::encode(&(cx.custody.quota_bytes(), letter)))
+                }
                 _ => post::send(cx, node, Topic::ToMirror, &letter),
             }
         }
@@ -310,6 +325,23 @@ impl Mirroring {
 fn risk<D>(cx: &Context<D>, holder: NodeId) -> (bool, bool) {
     let plan = cx.routes.graph().plan();
     (holder == cx.me, plan.island_of(holder) != plan.island_of(cx.me))
+}
+
+/// Copies keep their lanes. Within one, what has no other way to a second disk goes first, and of that what has come since
+/// the start, as the holder probably has the rest.
+fn turn<D: Disk>(cx: &mut Context<D>, original: Option<Original>, holder: NodeId) -> Turn {
+    let Some(Original::Message(tag)) = original else { return Turn::Usual };
+    let Some(entry) = cx.custody.exposed(tag) else { return Turn::Usual };
+    let is_new = entry.age(cx.custody.clock.second(cx.now)) <= cx.now - cx.custody.clock.boot;
+    if entry.is_first_emergency() {
+        Turn::Urgent
+    } else if cx.custody.rank(tag.key()) == Rank::Third || is_crossing_to(cx, tag, &entry, holder) {
+        Turn::Late
+    } else if entry.marks.is_emergency() || is_new && entry.lane != Lane::Bulk {
+        Turn::Early
+    } else {
+        Turn::Usual
+    }
 }
 
 /// Whether IP, or an app that is attached here, is about to take it.

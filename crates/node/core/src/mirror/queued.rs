@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Standing;
 use harbor_routing::Step;
 use harbor_store::{Disk, Key};
 
@@ -29,9 +28,7 @@ pub fn before_queue<D: Disk>(
     if step.metered_hops == 0 && !step.has_window || !may_link(cx) {
         return Ok(());
     }
-    if entry.standing() != Standing::Repair
-        && (step.has_window || cx.routes.graph().is_metered(step.hop.from))
-    {
+    if step.has_window || cx.routes.graph().is_metered(step.hop.from) {
         cx.custody.note_wait(key, entry);
     }
     // A mirror may have sent the backlog while this node was off, and a radio takes minutes of it at once.

@@ -1,7 +1,6 @@
 //! What a ward gets back from a holder: messages that it may have lost, and word of those that were sent on for it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_store::Disk;
@@ -9,7 +8,7 @@ use harbor_store::Disk;
 use super::rows::{self, Item, Name, PIECE_BYTES};
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Course, Place, Record, Stage, Tag, is_file};
+use crate::custody::{Course, Place, Record, Role, Stage, Tag, is_file};
 
 /// Room for two of the largest files. They come one after another.
 const MOST_PIECES: usize = (24 << 20) / PIECE_BYTES;
@@ -64,15 +63,16 @@ fn restore<D: Disk>(cx: &mut Context<D>, record: Record) -> bool {
     let (rank, Record { bundle, sender, has_returned, stands_alone, .. }) = (record.rank(), record);
     let id = bundle.envelope.id();
     let key = match cx.custody.find(id, |held| held.is_own() == sender.is_some()) {
-        Some((key, kept)) if cx.custody.store_mut().is_flagged(key) => {
+        Some((key, kept)) if cx.custody.is_for_repair(key) => {
             // This disk may be from before the message came back, or its sender may have brought the kept copy since.
-            let has_left = !has_returned
+            let may_have_left = !has_returned
                 && !cx.custody.is_exposed(key)
                 && kept.bundle.route.standing == bundle.route.standing;
-            if has_left {
-                return true;
+            match may_have_left {
+                true if sender.is_none() => return true,
+                true => Some(key),
+                false => cx.custody.take_over(cx.now, bundle, rank),
             }
-            cx.custody.take_over(cx.now, bundle, rank)
         }
         Some((_, held)) if sender.is_none() && Course::of(&held.bundle.route).stage == Stage::Copy => {
             cx.custody.take_over(cx.now, bundle, rank)
@@ -87,23 +87,18 @@ fn restore<D: Disk>(cx: &mut Context<D>, record: Record) -> bool {
     key.inspect(|&key| cx.custody.expose(key, rank)).is_some()
 }
 
-/// Another node has custody of it now, unless that very copy has come here since. A file's record doesn't say.
+/// The mirror has sent a copy, so a resident's text need not go again yet. That says nothing of where the copy is now: it may
+/// have come to this very disk. So this ends neither a record nor its exposure.
 pub fn note_sent<D: Disk>(cx: &mut Context<D>, tag: Tag) {
-    // Nothing is remembered of a bundle in transit that has left, so one that came since the start may be that copy.
-    let started = cx.custody.clock.uptime_at_boot + Duration::from_millis(1);
-    let may_have_passed_before =
-        |it: &Record| it.sender.is_none() && !it.stands_alone && it.written > started;
     if let Some(entry) = cx.custody.exposed(tag)
+        && entry.role == Role::OwnMessage
         && entry.course.target != cx.me
         && matches!(entry.place, Place::Queued | Place::Leaving(_) | Place::Parked(_))
         && !is_file(cx.custody.sealed_bytes(tag.key(), &entry).into())
-        && cx
-            .custody
-            .read(tag.key())
-            .is_ok_and(|record| !record.has_returned && !may_have_passed_before(&record))
+        && cx.custody.read(tag.key()).is_ok_and(|record| !record.has_returned)
     {
         cx.tally.count("sent_by_mirror");
-        cx.custody.let_go(cx.now, tag.key(), &entry);
+        cx.custody.await_receipt(cx.now, tag.key(), &entry);
         if !entry.lane.is_urgent() {
             cx.custody.index.update(tag.key(), |entry| entry.tries = entry.tries.max(TRIES_AFTER_MIRROR));
         }

@@ -73,9 +73,13 @@ pub struct ToWard {
     pub refused: Vec<Item>,
 }
 
-/// The most that copies of one rank may take of a store with this quota, with one more text or file.
-pub fn share_bytes(quota_bytes: u64, is_file: bool) -> u64 {
-    quota_bytes / if is_file { 16 } else { 8 }
+/// The most that copies of one rank may take of a store with this quota, with one more text or file. Second copies have
+/// whatever room there is.
+pub fn share_bytes(quota_bytes: u64, rank: Rank, is_file: bool) -> u64 {
+    match rank {
+        Rank::Second => quota_bytes,
+        Rank::Third => quota_bytes / if is_file { 16 } else { 8 },
+    }
 }
 
 /// Past this many items, a holder takes no more of a rank.

@@ -1,5 +1,7 @@
 //! A saved message outlives the loss of one disk.
 
+mod second_copies;
+
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_bundle::{Class, Envelope, Kind};
 use harbor_store::MemoryDisk;

@@ -252,6 +252,11 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.folder.handle).ok().filter(|it| it.f_blocks > 0)?;
+        Some(disk.f_bavail * disk.f_frsize)
+    }
+
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
         Ok(self.lengths.iter().map(|(file, length)| (*file, *length)).collect())
     }

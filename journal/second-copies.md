@@ -1,0 +1,26 @@
+# A second copy goes only on evidence
+
+Testers, which are models, found ten ways in which a saved message of 0.5.0 stayed on one disk. Most had one root: a record of something that had once been true was read as if it still were.
+
+## What was chosen
+
+- The store's flag means only that another node, record or app took the message, and one function sets it. A message that is brought, declined or reported as sent waits for repair unflagged, so a restart finds it exposed.
+- A mirror's word that it has sent a copy deletes nothing.
+- Whatever waits is exposed, whatever its standing.
+- Second copies use all the room below 63% of a store, in place of a fixed eighth.
+- Each row of a sync has a turn.
+
+## Options that lost
+
+These were weighed by reading, and none was built.
+
+| option | why it lost |
+| --- | --- |
+| Delete the mirror's word altogether | A gateway that returns each morning would send its whole backlog by radio again. One test has 60 such texts, and allows 4 doubles |
+| Keep deleting on that word, and mark one more kind of return | It mends trial 211004176, and leaves a deletion that rests on every path having set a bit |
+| A new bit on disk for "kept, but exposed" | It changes a format, and saves only one repair at a restart |
+| Feed copies to the sync a few at a time, in order | A comparison after a restart queues every row inside the sync, so an emergency would wait behind those |
+
+## Costs
+
+A ward that returns sends other nodes' texts again, and its residents' after a further restart. Mirrors hold copies of repairs and of more files. The second folder may be as large as the store.
