@@ -20,7 +20,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `a_message_that_could_arrive_is_shown` | Open | `known_issue_a_message_that_could_arrive_is_shown` | In one trial with many faults, a message that could have arrived was never shown. |
-| `a_saved_message_is_shown_in_a_trial_with_borders` | Open | `known_issue_a_saved_message_is_shown_in_a_trial_with_borders` | In one trial with several counties and many faults, a saved message whose sender had left was never shown. |
+| `a_saved_message_is_shown_in_a_trial_with_borders` | Open | `hung_mirror_drops_last_copy` | A mirror can delete the last copy of a saved message when a slow sync ends. That was the cause in trial 103100184. The trial came to pass before it was fixed, as its history changed. |
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
 | `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
@@ -37,9 +37,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Open | `known_issue_a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | A gap before a replaced check-in was still shown as on its way long after its message had expired. |
-| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_ended_alert_with_an_impossible_date_is_not_offered_as_new` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. |
-| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_has_its_whole_lifetime_though_a_slightly_slow_clock_was_put_right` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. |
+| `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 104001930, which had [this cause](bugs/gap_behind_replaced_check_in.md). |
+| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. |
+| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. |
 | `reopened_gap_missing_at_once` | Open | `known_issue_a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | If a sender writes with different lifetimes from two copies of her app, a gap can be marked missing early. It had been found only by reading. A search over orders of delivery found a story of five texts. |
 | `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
 | `false_gap_for_replaced_check_in` | Open | `known_issue_replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | After a sender's app is put back from a copy, a reader can rarely see a gap for a check-in that was replaced. Two of 22,092 random stories showed it, and one restore is enough. |
@@ -113,7 +113,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `a_trial_with_borders_settles_within_a_day` | Open | `known_issue_a_trial_with_borders_settles_within_a_day` | In one fault trial with several counties, a message arrives over a day after the last fault. |
+| `a_trial_with_borders_settles_within_a_day` | Fixed | `two_nodes_of_a_channel_agree_on_the_exit` | [Two nodes disagreed about the exit](bugs/exits_disagree.md). |
 | `a_text_arrives_within_a_calm_day` | Open | `known_issue_a_text_arrives_within_a_calm_day` | A slow link that opens for only 15 s at a time carries a third of its rate, so in one fault trial mail arrives over a day after the last fault. |
 | `a_megabyte_crosses_its_windows_within_a_day` | Open | `known_issue_a_megabyte_crosses_its_windows_within_a_day` | In one fault trial, a megabyte takes 28 hours to cross its links' windows. |
 | `a_trial_settles_only_after_more_than_a_day` | Open | `known_issue_a_trial_settles_only_after_more_than_a_day` | After many restores on a channel of 100 frames an hour, receipts can wait for over a day. |

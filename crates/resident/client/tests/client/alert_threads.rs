@@ -444,22 +444,6 @@ fn a_cancellation_that_is_dated_anew_twice_is_news_once() {
     );
 }
 
-/// The alert was for an hour, and has lain in a closed app for a day.
-#[test]
-#[should_panic(expected = "it is offered as new")]
-fn known_issue_an_ended_alert_with_an_impossible_date_is_not_offered_as_new() {
-    assert!(
-        date_after_correction([Duration::ZERO, 9 * DAY]) + HOUR <= START + 2 * DAY,
-        "it is offered as new"
-    );
-}
-
-#[test]
-#[should_panic(expected = "it ends early")]
-fn known_issue_an_alert_has_its_whole_lifetime_though_a_slightly_slow_clock_was_put_right() {
-    assert!(date_after_correction([Duration::ZERO, HOUR / 2]) >= START + DAY, "it ends early");
-}
-
 /// A cure needs a neighbour's word on how long a restarted node was off.
 #[test]
 #[should_panic(expected = "a live alert is listed as expired")]
