@@ -10,7 +10,6 @@ use harbor_bundle::{BundleId, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Link;
-use crate::remnants::MOST_BYTES;
 
 /// The last character is the version.
 const MAGIC: &[u8] = b"HARBORR1";
@@ -58,10 +57,7 @@ impl Keeping {
         }
         self.written = all().map(|(_, remnant)| (remnant.id, remnant.sealed.len() as u32)).collect();
         self.written_at = now;
-        let mut room = MOST_BYTES;
-        let fitting =
-            all().filter(|(_, it)| room.checked_sub(it.sealed.len()).map(|left| room = left).is_some());
-        let kept = Vec::from_iter(fitting.map(|(link, remnant)| Kept {
+        let kept = Vec::from_iter(all().map(|(link, remnant)| Kept {
             link_tag: link.neighbour.link_tag(),
             id: remnant.id,
             left_s: (remnant.expires - now).as_secs().try_into().unwrap_or(u32::MAX),

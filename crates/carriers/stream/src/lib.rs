@@ -139,6 +139,14 @@ impl Streams {
                 None => self.handshakes.retain(|handshake| handshake.connection != connection),
             },
         }
+        // A relay knows only this node's name, so where it stands in several links it uses their sessions alike.
+        for bundle in std::mem::take(&mut self.outbox.strays) {
+            let is_its = |link: &&mut Link| link.neighbour.is_foreign && link.neighbour.is_source_of(&bundle);
+            match self.links.iter_mut().find(is_its) {
+                Some(link) => link.take_stray(bundle),
+                None => self.outbox.count(Fault::Forged),
+            }
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -22,6 +22,9 @@ const HOLD_DOWN_S: [u64; 7] = [0, 0, 0, 1, 2, 4, 8];
 const RIVAL_TAKEOVERS: u32 = 4;
 const RIVAL_PAUSE: Duration = Duration::from_secs(20);
 
+/// Of bundles that have come by another session. Past it they are lost, as a relay may lose any.
+const MOST_STRAY_BYTES: usize = 16 << 20;
+
 const AT_ONCE: Option<Instant> = Some(Instant::ZERO);
 
 pub struct Link {
@@ -31,6 +34,8 @@ pub struct Link {
     pub state: ContactState,
     /// When [`Link::drive`] next has work, besides the heartbeat.
     pub due: Option<Instant>,
+    /// What a foreign relay has brought by another link's session, until this one's takes it, and how many bytes.
+    strays: (Vec<Vec<u8>>, usize),
     up_since: Instant,
     flaps: usize,
     /// The last session ended with a file under way.
@@ -52,6 +57,7 @@ impl Link {
             remnants: Remnants::default(),
             state: ContactState::Down,
             due: None,
+            strays: Default::default(),
             up_since,
             flaps: 0,
             starts_small: false,
@@ -146,8 +152,19 @@ impl Link {
         }
     }
 
+    pub fn take_stray(&mut self, bundle: Vec<u8>) {
+        if self.strays.1 < MOST_STRAY_BYTES {
+            self.strays.1 += bundle.len();
+            self.strays.0.push(bundle);
+        }
+        self.wake();
+    }
+
     pub fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
+        for bundle in std::mem::take(&mut self.strays).0 {
+            session.receive_stray(now, &bundle, &self.neighbour, &mut self.remnants, outbox);
+        }
         match session.drive(now, &self.neighbour, &mut self.remnants, backlog, outbox) {
             Ok((state, due)) => {
                 self.due = due;

@@ -70,6 +70,10 @@ impl Neighbour {
         Contact { segment: SegmentId(self.link.0), peer: self.node }
     }
 
+    pub fn is_source_of(&self, bundle: &[u8]) -> bool {
+        crate::wire::bpv7::source(bundle) == Some(crate::wire::bpv7::node_number(self.names[1]))
+    }
+
     pub fn is_same(&self, other: &Self) -> bool {
         (self.link, &self.spec, self.public, self.is_foreign)
             == (other.link, &other.spec, other.public, other.is_foreign)

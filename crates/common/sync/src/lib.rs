@@ -29,7 +29,7 @@ pub trait Table<Name> {
 }
 
 /// How hard a way may be used.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace {
     /// A message takes no row that would make it longer than about this. A larger row goes alone.
     pub message_bytes: usize,

@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_backoff::Backoff;
@@ -12,6 +13,9 @@ use crate::changed::{Changed, Turn};
 use crate::compare::{List, Prints};
 use crate::message::{Item, Message};
 use crate::{Pace, Table};
+
+/// Of the batches with no acknowledgement, the latest so many are timed.
+const MOST_TIMED: usize = 256;
 
 /// One side of a sync. Drop it when the other is out of reach, and [`Peer::meet`] with a new one.
 pub struct Peer<Name> {
@@ -31,6 +35,10 @@ pub struct Peer<Name> {
     sent: BTreeMap<Name, u64>,
     under_way: BTreeMap<u64, Batch<Name>>,
     patience: Backoff,
+    /// When each batch left, also if it has since counted as lost.
+    left_at: BTreeMap<u64, Instant>,
+    /// Of the last one that was acknowledged. A repeat that is sooner would only lengthen the queue that delays it.
+    round_trip: Duration,
     /// When all that is under way counts as lost. Each acknowledgement puts it off, as a slow way is not a broken one.
     lost_at: Instant,
 }
@@ -69,6 +77,8 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
             patience: Backoff::new(pace.first_wait, pace.longest_wait),
+            left_at: BTreeMap::new(),
+            round_trip: Duration::ZERO,
             lost_at: Instant::ZERO,
         }
     }
@@ -76,6 +86,20 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     /// Has the two compare their whole tables, and each send what differs. It is enough that one side asks.
     pub fn meet(&mut self) {
         self.digest = Some(true);
+    }
+
+    /// The way has become quicker or slower.
+    pub fn set_pace(&mut self, pace: Pace) {
+        if std::mem::replace(&mut self.pace, pace) != pace && !self.is_unanswered() {
+            self.patience = Backoff::new(pace.first_wait, pace.longest_wait);
+        }
+    }
+
+    /// The way was broken and is mended, so what was under way is sent again at once.
+    pub fn resume(&mut self) {
+        self.take_back();
+        self.patience.reset();
+        self.left_at.clear();
     }
 
     /// A row is new, different or gone.
@@ -133,6 +157,8 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
                 }
                 Item::Digest { digest, opens } => {
                     (self.lists, self.has_met) = (prints.lists(&digest).into(), true);
+                    // These replace the lists for any earlier digest, which are not worth repeating.
+                    self.under_way.values_mut().for_each(|batch| batch.lists.clear());
                     self.digest = self.digest.or(opens.then_some(false));
                 }
                 Item::List(list) => {
@@ -148,8 +174,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     }
 
     fn confirm(&mut self, now: Instant, number: u64) -> Vec<Name> {
+        if let Some(left_at) = self.left_at.remove(&number) {
+            self.round_trip = now - left_at;
+            self.lost_at = self.lost_at.max(now + 2 * self.round_trip);
+        }
         let Some(Batch { mut names, .. }) = self.under_way.remove(&number) else { return Vec::new() };
-        self.lost_at = now + self.patience.wait();
+        self.lost_at = now + self.wait();
         self.patience.reset();
         names.retain(|name| {
             let is_latest = self.sent.get(name) == Some(&number);
@@ -161,6 +191,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     /// Call it until it has no more, after every other call and at the deadline.
     pub fn poll_message(&mut self, now: Instant, table: &mut impl Table<Name>) -> Option<Message<Name>> {
         if !self.under_way.is_empty() && self.lost_at <= now {
+            self.patience.fail();
             self.take_back();
         }
         if !self.can_send() {
@@ -186,7 +217,11 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             batch.names.push(name);
         }
         if self.under_way.is_empty() {
-            self.lost_at = now + self.patience.wait();
+            self.lost_at = now + self.wait();
+        }
+        self.left_at.insert(self.last_number, now);
+        if self.left_at.len() > MOST_TIMED {
+            self.left_at.pop_first();
         }
         self.under_way.insert(self.last_number, batch);
         Some(Message { run: self.run, number: self.last_number, items })
@@ -201,6 +236,10 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         }
     }
 
+    fn wait(&self) -> Duration {
+        self.patience.wait().max(2 * self.round_trip)
+    }
+
     fn has_more(&self) -> bool {
         self.digest.is_some() || !self.lists.is_empty() || !self.changed.is_empty()
     }
@@ -212,7 +251,6 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     }
 
     fn take_back(&mut self) {
-        self.patience.fail();
         self.changed.extend(std::mem::take(&mut self.sent).into_keys());
         for Batch { digest, lists, .. } in std::mem::take(&mut self.under_way).into_values() {
             self.digest = self.digest.max(digest);

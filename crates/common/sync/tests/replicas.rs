@@ -133,3 +133,18 @@ fn tables_converge_after_losses_repeats_overtaking_and_wipes() {
         assert_eq!(pair.tables[0], pair.tables[1], "seed {seed}");
     }
 }
+
+#[test]
+fn a_way_that_is_slower_than_the_longest_wait_confirms_rows_in_the_end() {
+    let (mut pair, mut queue) = (Pair::meeting(Default::default()), std::collections::VecDeque::new());
+    pair.set(0, 7, 1);
+    for _ in 0..3600 {
+        pair.now += Duration::from_secs(1);
+        while let Some((_, letter)) = queue.pop_front_if(|(due, _)| *due <= pair.now) {
+            pair.deliver(letter);
+        }
+        pair.send();
+        queue.extend(pair.wire.drain(..).map(|letter| (pair.now + 2 * PACE.longest_wait, letter)));
+    }
+    assert!(pair.peers.iter().all(Peer::is_idle) && queue.is_empty());
+}

@@ -29,6 +29,7 @@ mod lifelines;
 mod links;
 mod loads;
 mod outlook;
+mod post;
 mod queues;
 mod reach;
 mod router;
@@ -41,6 +42,7 @@ mod watch;
 mod wire;
 
 pub use abroad::{BorderState, Exit};
+pub use gossip::Errand;
 pub use graph::{CarrierId, Graph, Hop, PortId};
 pub use links::Loss;
 pub use outlook::Hindrance;

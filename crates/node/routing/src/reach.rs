@@ -66,7 +66,12 @@ impl Reach {
 }
 
 /// The live hops from a node that count for this extent, with the node at the end of each.
-fn onward(graph: &Graph, links: &Links, extent: Extent, node: NodeId) -> impl Iterator<Item = (Hop, NodeId)> {
+pub(crate) fn onward(
+    graph: &Graph,
+    links: &Links,
+    extent: Extent,
+    node: NodeId,
+) -> impl Iterator<Item = (Hop, NodeId)> {
     let counts = move |&port: &PortId| {
         !graph.is_metered(port) && (extent != Extent::Lasting || graph.layout(port).window().is_none())
     };

@@ -9,6 +9,8 @@ use harbor_alert::LONGEST_LIFETIME;
 use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
+use harbor_carrier::Urgency;
+use harbor_tap::Precedence;
 
 use crate::bulletin::{Bulletin, kept_for};
 use crate::fountain::Fountain;
@@ -81,10 +83,19 @@ impl Link {
         self.owes_clock = !self.is_foreign();
     }
 
+    /// An alert passes any plan. It also follows it, as only that plan may name its alerter.
     pub fn offer(&mut self, bulletin: &Bulletin) {
-        if self.owed.iter().all(|(_, owed)| owed.bulletin.id != bulletin.id) {
-            self.owed.extend(Fountain::new(bulletin.clone(), MESSAGE_BYTES).map(|it| (it.count(), it)));
+        if self.owed.iter().any(|(_, owed)| owed.bulletin.id == bulletin.id) {
+            return;
         }
+        let symbols = || Fountain::new(bulletin.clone(), MESSAGE_BYTES).map(|it| (it.count(), it));
+        if bulletin.is_alert()
+            && let Some(first_plan) = self.owed.iter().position(|(_, owed)| !owed.bulletin.is_alert())
+            && let Some(symbols) = symbols()
+        {
+            self.owed.insert(first_plan, symbols);
+        }
+        self.owed.extend(symbols());
     }
 
     /// Only the end with the older plan answers with its own summary, so the two can't answer each other for ever.
@@ -111,6 +122,15 @@ impl Link {
 
     pub fn is_due(&self) -> bool {
         self.owes_clock || self.owes_summary || self.next_page.is_some() || !self.owed.is_empty()
+    }
+
+    /// Alerts go with emergencies, and so does the summary that asks for them.
+    pub fn precedence(&self) -> Precedence {
+        let is_alert_next = self.owed.front().is_some_and(|(_, owed)| owed.bulletin.is_alert());
+        match self.owes_summary || self.next_page.is_some() || is_alert_next {
+            true => Precedence::As(Urgency::Flash),
+            false => Precedence::Ahead,
+        }
     }
 
     pub fn message(&mut self, now: Instant, shelf: &Shelf) -> Option<Bytes> {

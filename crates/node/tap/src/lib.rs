@@ -24,8 +24,20 @@ pub type Way = (CarrierId, SegmentId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precedence {
     As(Urgency),
+    /// As prompt news, and before the node's own routine news, of which a link may have no end.
+    Ahead,
     /// As routine news, but only while no emergency or text waits for the segment.
     WhenIdle,
+}
+
+impl Precedence {
+    fn urgency(self) -> Urgency {
+        match self {
+            Self::As(urgency) => urgency,
+            Self::Ahead => Urgency::Prompt,
+            Self::WhenIdle => Urgency::Routine,
+        }
+    }
 }
 
 /// Something that spreads by the carriers' news.
@@ -187,15 +199,14 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
 }
 
 /// A rider, by its place, may speak on a segment.
-type Turn = (usize, SegmentId, Urgency);
+type Turn = (usize, SegmentId, Precedence);
 
 fn turns(riders: &[&RefCell<dyn Rider>], id: CarrierId, is_idle: impl Fn(SegmentId) -> bool) -> Vec<Turn> {
     let mut turns = Vec::new();
     for (place, rider) in riders.iter().enumerate() {
-        rider.borrow().announce(id, &mut |segment, precedence| match precedence {
-            Precedence::As(urgency) => turns.push((place, segment, urgency)),
-            Precedence::WhenIdle => {
-                turns.extend(is_idle(segment).then_some((place, segment, Urgency::Routine)))
+        rider.borrow().announce(id, &mut |segment, precedence| {
+            if precedence != Precedence::WhenIdle || is_idle(segment) {
+                turns.push((place, segment, precedence));
             }
         });
     }
@@ -219,7 +230,7 @@ struct WithRiders<'a> {
 
 impl WithRiders<'_> {
     fn merge(&mut self) {
-        self.announcements = self.turns.iter().map(|&(_, segment, urgency)| (segment, urgency)).collect();
+        self.announcements = self.turns.iter().map(|&(_, segment, it)| (segment, it.urgency())).collect();
         if !self.announcements.is_empty() {
             self.announcements.extend(self.backlog.announcements());
         }
@@ -274,7 +285,12 @@ impl Backlog for WithRiders<'_> {
     }
 
     fn news(&mut self, now: Instant, segment: SegmentId, most_bytes: usize) -> Option<Bytes> {
-        let news = if self.announcements.contains(&(segment, Urgency::Flash)) {
+        let is_pressing = |&(on, urgency): &(SegmentId, Urgency)| on == segment && urgency < Urgency::Routine;
+        let goes_first = |precedence| match precedence {
+            Precedence::Ahead => !self.backlog.announcements().iter().any(is_pressing),
+            _ => precedence == Precedence::As(Urgency::Flash),
+        };
+        let news = if self.turns.iter().any(|turn| turn.1 == segment && goes_first(turn.2)) {
             self.ask_riders(now, segment, most_bytes).or_else(|| self.backlog.news(now, segment, most_bytes))
         } else {
             self.backlog.news(now, segment, most_bytes).or_else(|| self.ask_riders(now, segment, most_bytes))

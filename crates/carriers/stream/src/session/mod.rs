@@ -2,7 +2,6 @@
 //! that says whether the peer is still there.
 
 mod beyond;
-mod lanes;
 mod leaving;
 mod parley;
 mod ramp;
@@ -137,24 +136,8 @@ impl Session {
             match message {
                 Message::Segment { flags, transfer, data } => {
                     let segment = Segment { flags, transfer, data };
-                    match self.receiver.receive(now, segment, neighbour, remnants, outbox)? {
-                        Some(ForSender::Mark(mark)) => self.sender.handle_mark(now, mark, outbox),
-                        Some(ForSender::Remnants(list)) => self.sender.handle_remnants(list),
-                        Some(ForSender::Confirmed(list)) => {
-                            for Confirmation { salt, transfer, fate } in list {
-                                if self.beyond.as_mut().is_some_and(|it| it.hear(now, salt, transfer)) {
-                                    self.sender.handle_confirmation(now, transfer, fate, outbox);
-                                }
-                            }
-                        }
-                        Some(ForSender::Grace { seconds }) => self.watchdog.peers_grace_s = seconds,
-                        Some(ForSender::Word(word)) => {
-                            let plan = self.parley.as_mut().and_then(|parley| parley.hear(word));
-                            outbox.plan = plan.or(outbox.plan.take());
-                        }
-                        Some(ForSender::Unopened) => self.parley.iter_mut().for_each(Parley::note_unopened),
-                        None => {}
-                    }
+                    let word = self.receiver.receive(now, segment, neighbour, remnants, outbox)?;
+                    self.hear(now, word, outbox);
                 }
                 // Anyone on the path could write these, so from our own nodes only marks release custody.
                 Message::Ack { transfer, .. } if self.peer == Peer::Own => remnants.note_read(transfer),
@@ -171,6 +154,40 @@ impl Session {
             }
         }
         Ok(input)
+    }
+
+    /// A bundle from the neighbour, which a foreign relay has given to another session.
+    pub fn receive_stray(
+        &mut self,
+        now: Instant,
+        bundle: &[u8],
+        neighbour: &Neighbour,
+        remnants: &mut Remnants,
+        outbox: &mut Outbox,
+    ) {
+        let word = self.receiver.receive_stray(now, bundle, neighbour, remnants, outbox);
+        self.hear(now, word, outbox);
+    }
+
+    fn hear(&mut self, now: Instant, word: Option<ForSender>, outbox: &mut Outbox) {
+        match word {
+            Some(ForSender::Mark(mark)) => self.sender.handle_mark(now, mark, outbox),
+            Some(ForSender::Remnants(list)) => self.sender.handle_remnants(list),
+            Some(ForSender::Confirmed(list)) => {
+                for Confirmation { salt, transfer, fate } in list {
+                    if self.beyond.as_mut().is_some_and(|it| it.hear(now, salt, transfer)) {
+                        self.sender.handle_confirmation(now, transfer, fate, outbox);
+                    }
+                }
+            }
+            Some(ForSender::Grace { seconds }) => self.watchdog.peers_grace_s = seconds,
+            Some(ForSender::Word(word)) => {
+                let plan = self.parley.as_mut().and_then(|parley| parley.hear(word));
+                outbox.plan = plan.or(outbox.plan.take());
+            }
+            Some(ForSender::Unopened) => self.parley.iter_mut().for_each(Parley::note_unopened),
+            None => {}
+        }
     }
 
     /// Sends what can be sent, in one write. Returns the link's state, and when to call again.
@@ -202,7 +219,7 @@ impl Session {
         let across =
             |beyond: &Beyond| if beyond.is_heard { ContactState::Foreign } else { ContactState::Unheard };
         let state = self.beyond.as_ref().map_or(state, across);
-        Ok((state, [watch_due, self.sender.due(now), self.receiver.due()].into_iter().flatten().min()))
+        Ok((state, [watch_due, self.receiver.due()].into_iter().flatten().min()))
     }
 
     pub fn end(self, fault: Fault, outbox: &mut Outbox) {

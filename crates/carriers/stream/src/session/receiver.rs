@@ -10,7 +10,7 @@ use harbor_bundle::{Bundle, BundleId, Instant};
 use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 
 use super::parley::Word;
-use super::sender::MOST_TRANSFERS;
+use super::sender::{MOST_TRANSFERS, WINDOWS};
 use super::watchdog::{ANSWER_TIMEOUT, Proofs};
 use super::writer::Writer;
 use super::{Peer, Terms, transfer_mru};
@@ -22,8 +22,8 @@ use crate::wire::bpv7;
 use crate::wire::payload::{Confirmation, Fate, Key, Payload, Salt};
 use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT, START};
 
-/// The peer's two windows, and as many marks again for ours.
-const MOST_UNANSWERED: usize = 4 * MOST_TRANSFERS;
+/// The peer's windows, and as many marks again for ours.
+const MOST_UNANSWERED: usize = 2 * WINDOWS * MOST_TRANSFERS;
 /// A node whose disk keeps all answers back ends the session itself, as its own transfers make it seem sound.
 /// If it sends none, the peer has done so a little earlier.
 const DISK_PATIENCE: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_secs(5));
@@ -75,7 +75,10 @@ enum Answer {
     Pass,
 }
 
+#[derive(Default)]
 struct Unanswered {
+    /// It came by another session, which has answered the relay.
+    is_stray: bool,
     flags: u8,
     transfer: u64,
     length: u64,
@@ -88,6 +91,15 @@ struct Unanswered {
     completes: Option<BundleId>,
     /// Across a foreign relay: the neighbour's own name for the transfer, if it is to be confirmed.
     origin: Option<(Salt, u64)>,
+}
+
+impl Unanswered {
+    /// A relay also carries what strangers send us, and is not to blame for it.
+    fn reject(&mut self, fault: Fault, outbox: &mut Outbox) -> Option<ForSender> {
+        outbox.count(fault);
+        self.answer = Some(Answer::Refuse(NOT_ACCEPTABLE));
+        (fault == Fault::Forged).then_some(ForSender::Unopened)
+    }
 }
 
 pub struct Receiver {
@@ -151,16 +163,7 @@ impl Receiver {
             return Err(Fault::TooLong);
         }
         let answer = Some(Answer::Ack);
-        let mut segment = Unanswered {
-            flags,
-            transfer,
-            length,
-            answer,
-            is_urgent: false,
-            earns_mark: false,
-            completes: None,
-            origin: None,
-        };
+        let mut segment = Unanswered { flags, transfer, length, answer, ..Unanswered::default() };
         let is_whole = flags & (START | END) == START | END;
         if !is_whole {
             bytes.extend_from_slice(data);
@@ -173,20 +176,36 @@ impl Receiver {
             match self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox) {
                 Ok(found) => for_sender = found,
                 Err(fault) if self.peer == Peer::Own => return Err(fault),
-                // A relay also carries what strangers send us, and is not to blame for it.
-                Err(fault) => {
-                    outbox.count(fault);
-                    for_sender = (fault == Fault::Forged).then_some(ForSender::Unopened);
-                    segment.answer = Some(Answer::Refuse(NOT_ACCEPTABLE));
-                }
+                Err(Fault::Forged) if !neighbour.is_source_of(bundle) => outbox.strays.push(bundle.to_vec()),
+                Err(fault) => for_sender = segment.reject(fault, outbox),
             }
         }
+        self.await_answer(now, segment);
+        Ok(for_sender)
+    }
+
+    pub fn receive_stray(
+        &mut self,
+        now: Instant,
+        bundle: &[u8],
+        neighbour: &Neighbour,
+        remnants: &mut Remnants,
+        outbox: &mut Outbox,
+    ) -> Option<ForSender> {
+        (self.unanswered.len() < MOST_UNANSWERED).then_some(())?;
+        let mut segment = Unanswered { is_stray: true, answer: Some(Answer::Ack), ..Unanswered::default() };
+        let delivered = self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox);
+        let for_sender = delivered.unwrap_or_else(|fault| segment.reject(fault, outbox));
+        self.await_answer(now, segment);
+        for_sender
+    }
+
+    fn await_answer(&mut self, now: Instant, segment: Unanswered) {
         if segment.is_urgent && self.unanswered_urgent == 0 {
             self.reassure_at = now + self.reassurance;
         }
         self.unanswered_urgent += usize::from(segment.is_urgent);
         self.unanswered.push_back(segment);
-        Ok(for_sender)
     }
 
     fn deliver(
@@ -306,13 +325,17 @@ impl Receiver {
                 Some(Answer::Ack) | None => (Fate::Kept, None),
             };
             confirmed.extend(segment.origin.map(|(salt, transfer)| Confirmation { salt, transfer, fate }));
-            if let Some((reason, list)) = refusal {
+            // A relay would take a refusal as meant for itself, and offer the same bundle for ever. The neighbour learns of it
+            // from the confirmation.
+            if let Some((reason, list)) = refusal.filter(|_| self.peer == Peer::Own) {
                 writer.message(Message::Refuse { reason, transfer });
                 list.push(transfer);
                 self.owes_remnants |= segment.completes.is_some();
             } else {
-                writer.message(Message::Ack { flags, transfer, length });
-                completed.extend(segment.completes);
+                if !segment.is_stray {
+                    writer.message(Message::Ack { flags, transfer, length });
+                }
+                completed.extend(segment.completes.filter(|_| fate == Fate::Kept));
             }
             (self.front, self.held_since) = (self.front + 1, None);
             self.answered_transfers += u64::from(flags & END != 0);

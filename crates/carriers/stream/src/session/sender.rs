@@ -1,16 +1,15 @@
 //! Sends the most urgent thing first, within a window, and learns what became of each transfer.
 //!
 //! Bytes that are written can't be overtaken. So the window holds just what the link carries in a
-//! round trip and a sync, and urgent lanes have a second window to themselves.
+//! round trip and a sync, urgent lanes have a second window to themselves, and flash news has a third.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::{BundleId, Instant, Lane};
-use harbor_carrier::{Backlog, Contact, Event, Ticket};
+use harbor_carrier::{Backlog, Contact, Event, Ticket, Urgency};
 
 use super::Peer;
-use super::lanes::LaneState;
 use super::leaving::{HeadStarts, Leaving};
 use super::ramp::Ramp;
 use super::receiver::Mark;
@@ -27,23 +26,42 @@ const SYNC_ALLOWANCE: Duration = Duration::from_millis(100);
 /// From a few packets, to what 100,000 small bundles a second need with a slow sync.
 const SMALLEST_WINDOW_BYTES: usize = 2 << 10;
 const LARGEST_WINDOW_BYTES: usize = 2 << 20;
-/// Bounds what the receiver must remember, for each of the two windows.
+/// Bounds what the receiver must remember, for each of the windows.
 pub const MOST_TRANSFERS: usize = 8192;
 /// A piece is a small share of the window, but large enough for headers not to matter.
 const PIECES_IN_WINDOW: usize = 8;
 const SMALLEST_PIECE_BYTES: usize = 1 << 10;
 const LARGEST_PIECE_BYTES: usize = 32 << 10;
-/// Across a foreign relay each piece takes a round trip.
-const SMALLEST_RELAYED_PIECE_BYTES: usize = 128 << 10;
+/// Across a foreign relay each piece takes a round trip, so it is large. But nothing passes it, not even an answer or a
+/// heartbeat, so on a slow link it is only what crosses in this time.
+const RELAYED_PIECE_BYTES: usize = 128 << 10;
+const RELAYED_PIECE_S: u64 = 4;
 /// More than the payload's fields and BPv7 add to the sealed bytes.
 const WRAPPING_BYTES: usize = 256;
 /// While both wait, this many bytes of mail go for each byte of news.
 const MAIL_FOR_NEWS: usize = 3;
 
+#[derive(Clone, Copy)]
+enum Window {
+    Ordinary,
+    Urgent,
+    Flash,
+}
+
+pub const WINDOWS: usize = 3;
+
+impl Window {
+    fn of(lane: Lane) -> Self {
+        if lane.is_urgent() { Self::Urgent } else { Self::Ordinary }
+    }
+}
+
 /// A transfer that has had no answer yet.
 struct Flight {
     transfer: u64,
     bytes: usize,
+    window: Window,
+    is_bulk: bool,
     /// The bundle that it completes.
     cargo: Option<(Ticket, Lane)>,
     /// When it left, if it is a piece.
@@ -63,13 +81,15 @@ struct Load {
 
 pub struct Sender {
     contact: Contact,
-    lanes: [LaneState; Lane::ALL.len()],
+    /// Each lane's bundle that is partly sent.
+    leaving: [Option<Box<Leaving>>; Lane::ALL.len()],
     head_starts: HeadStarts,
     /// The neighbour may hold pieces from the window's last call. It says so no later than with its first mark.
     awaits_head_starts: bool,
     flights: VecDeque<Flight>,
-    ordinary: Load,
-    urgent: Load,
+    loads: [Load; WINDOWS],
+    /// What files have of the ordinary window.
+    bulk_bytes: usize,
     window_bytes: usize,
     ramp: Ramp,
     piece_bytes: usize,
@@ -104,17 +124,19 @@ impl Sender {
             Peer::Own => (piece_bytes, usize::MAX),
             Peer::Foreign { transfer_mru, .. } => {
                 let largest = transfer_mru - WRAPPING_BYTES;
-                (window_bytes.max(SMALLEST_RELAYED_PIECE_BYTES).min(largest), largest)
+                let brief =
+                    usize::try_from(neighbour.spec.rate_bps / 8 * RELAYED_PIECE_S).unwrap_or(usize::MAX);
+                (window_bytes.max(RELAYED_PIECE_BYTES.min(brief)).min(largest), largest)
             }
         };
         Self {
             contact: neighbour.contact(),
-            lanes: Default::default(),
+            leaving: Default::default(),
             head_starts: HeadStarts::default(),
             awaits_head_starts: peer == Peer::Own && neighbour.spec.window.is_some(),
             flights: VecDeque::new(),
-            ordinary: Load::default(),
-            urgent: Load::default(),
+            loads: Default::default(),
+            bulk_bytes: 0,
             window_bytes,
             ramp: Ramp::new(usize::MAX),
             piece_bytes,
@@ -136,29 +158,33 @@ impl Sender {
     }
 
     pub fn has_file_under_way(&self) -> bool {
-        self.lanes[Lane::Bulk as usize].leaving.is_some()
+        self.leaving[Lane::Bulk as usize].is_some()
             || self.flights.iter().any(|flight| flight.cargo.is_some_and(|(_, lane)| lane == Lane::Bulk))
     }
 
     pub fn send(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) {
         for lane in Lane::ALL {
-            while self.has_window(lane.is_urgent()) {
-                // News goes behind the urgent lanes, and ahead of texts and receipts until it is a window ahead of its
-                // share. Ahead of a file it is free, as it may be a stick's export that somebody is waiting for.
-                if lane == Lane::Bulk {
-                    self.news_lead_bytes = self.news_lead_bytes.min(self.window_bytes - 1);
-                }
+            while self.has_window(Window::of(lane)) {
+                // Other news goes behind the urgent lanes, and ahead of all other mail until it is a window ahead of its share.
                 let is_news_due = !lane.is_urgent() && self.news_lead_bytes < self.window_bytes;
                 if is_news_due && self.send_news(now, writer, backlog) {
                     continue;
                 }
                 let Some((payload, completed)) = self.next(now, lane, backlog) else { break };
-                let bytes = self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
+                let window = if completed.is_some() { Window::of(lane) } else { Window::Ordinary };
+                let bytes = self.launch(now, &payload, window, Some((completed, lane)), writer);
                 self.news_lead_bytes = self.news_lead_bytes.saturating_sub(bytes / MAIL_FOR_NEWS);
+            }
+            while lane == Lane::Emergency
+                && self.has_window(Window::Flash)
+                && backlog.announcements().contains(&(self.contact.segment, Urgency::Flash))
+                && let Some(news) = self.next_news(now, backlog)
+            {
+                self.launch(now, &news, Window::Flash, None, writer);
             }
         }
         // What no mail wants is free.
-        while self.has_window(false) {
+        while self.has_window(Window::Ordinary) {
             self.news_lead_bytes = self.news_lead_bytes.min(self.window_bytes);
             if !self.send_news(now, writer, backlog) {
                 self.news_lead_bytes = 0;
@@ -167,10 +193,14 @@ impl Sender {
         }
     }
 
-    fn send_news(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) -> bool {
+    fn next_news(&self, now: Instant, backlog: &mut dyn Backlog) -> Option<Payload> {
         let most_bytes = LARGEST_CONTROL_BYTES.min(self.largest_sealed_bytes);
-        let Some(message) = backlog.news(now, self.contact.segment, most_bytes) else { return false };
-        self.news_lead_bytes += self.launch(now, &Payload::Control(message), None, writer);
+        backlog.news(now, self.contact.segment, most_bytes).map(Payload::Control)
+    }
+
+    fn send_news(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) -> bool {
+        let Some(news) = self.next_news(now, backlog) else { return false };
+        self.news_lead_bytes += self.launch(now, &news, Window::Ordinary, None, writer);
         true
     }
 
@@ -184,21 +214,21 @@ impl Sender {
         // Pieces that nobody confirms may be reordered, so a bundle then goes whole if it can.
         let mut piece_bytes = if self.is_confirming { self.piece_bytes } else { self.largest_sealed_bytes };
         if lane == Lane::Bulk && self.ramp.limit_bytes < self.window_bytes {
-            (self.ordinary.bytes < self.ramp.limit_bytes).then_some(())?;
+            (self.bulk_bytes < self.ramp.limit_bytes).then_some(())?;
             piece_bytes = self::piece_bytes(self.ramp.limit_bytes);
         }
-        let state = &mut self.lanes[lane as usize];
-        if let Some(leaving) = state.leaving.take_if(|leaving| backlog.is_void(leaving.ticket)) {
+        let partly_sent = &mut self.leaving[lane as usize];
+        if let Some(leaving) = partly_sent.take_if(|leaving| backlog.is_void(leaving.ticket)) {
             leaving.abandon(&mut self.head_starts);
         }
         loop {
             let expects_head_starts = self.awaits_head_starts && !self.flights.is_empty();
-            if state.leaving.is_some() && (self.awaited_piece.is_some() || expects_head_starts) {
+            if partly_sent.is_some() && (self.awaited_piece.is_some() || expects_head_starts) {
                 return None;
             }
-            if let Some(mut leaving) = state.leaving.take() {
+            if let Some(mut leaving) = partly_sent.take() {
                 if let Some(piece) = leaving.next_piece(piece_bytes, &mut self.head_starts) {
-                    state.leaving = Some(leaving);
+                    *partly_sent = Some(leaving);
                     return Some((piece, None));
                 }
                 let ticket = leaving.ticket;
@@ -206,25 +236,23 @@ impl Sender {
                     return Some((rest, Some(ticket)));
                 }
             }
-            if now < state.paused_until {
-                return None;
-            }
             let ticket = backlog.take(now, self.contact, lane, u32::MAX)?.ticket;
             let Some(bundle) = backlog.load(now, ticket) else { continue };
             if bundle.envelope.sealed.len() > piece_bytes {
-                state.leaving = Some(Box::new(Leaving::new(now, ticket, bundle)));
+                *partly_sent = Some(Box::new(Leaving::new(now, ticket, bundle)));
             } else {
                 return Some((Payload::Bundle(bundle), Some(ticket)));
             }
         }
     }
 
-    /// Returns the transfer's size in bytes.
+    /// Returns the transfer's size in bytes. Mail has a lane, and a ticket if this completes a bundle.
     fn launch(
         &mut self,
         now: Instant,
         payload: &Payload,
-        cargo: Option<(Ticket, Lane)>,
+        window: Window,
+        mail: Option<(Option<Ticket>, Lane)>,
         writer: &mut Writer,
     ) -> usize {
         let (transfer, bytes) = writer.transfer(payload);
@@ -232,24 +260,19 @@ impl Sender {
         if self.is_foreign && piece_since.is_some() {
             self.awaited_piece = Some(transfer);
         }
-        let flight = Flight { transfer, bytes, cargo, piece_since, relayed_at: None };
-        let load = self.load_of(&flight);
+        let cargo = mail.and_then(|(ticket, lane)| Some((ticket?, lane)));
+        let is_bulk = mail.is_some_and(|(_, lane)| lane == Lane::Bulk);
+        self.bulk_bytes += if is_bulk { bytes } else { 0 };
+        let flight = Flight { transfer, bytes, window, is_bulk, cargo, piece_since, relayed_at: None };
+        let load = &mut self.loads[window as usize];
         let since = if load.transfers == 0 { now } else { load.since };
         *load = Load { bytes: load.bytes + bytes, transfers: load.transfers + 1, since };
         self.flights.push_back(flight);
         bytes
     }
 
-    fn load_of(&mut self, flight: &Flight) -> &mut Load {
-        if flight.cargo.is_some_and(|(_, lane)| lane.is_urgent()) {
-            &mut self.urgent
-        } else {
-            &mut self.ordinary
-        }
-    }
-
-    fn has_window(&self, is_urgent: bool) -> bool {
-        let load = if is_urgent { &self.urgent } else { &self.ordinary };
+    fn has_window(&self, window: Window) -> bool {
+        let load = &self.loads[window as usize];
         load.bytes < self.window_bytes && load.transfers < MOST_TRANSFERS
     }
 
@@ -286,7 +309,7 @@ impl Sender {
             self.newest_confirmed = Some(transfer);
             // The neighbour is still working through what went before, so the relay is slow and not stalled.
             if self.flights.front().is_some_and(|first| transfer < first.transfer) {
-                (self.ordinary.since, self.urgent.since) = (now, now);
+                self.loads.iter_mut().for_each(|load| load.since = now);
             }
         }
         let Some(flight) = self.place(transfer).and_then(|place| self.flights.remove(place)) else { return };
@@ -329,31 +352,22 @@ impl Sender {
         success: Option<impl Fn(Ticket) -> Event>,
         outbox: &mut Outbox,
     ) {
-        let load = self.load_of(&flight);
+        self.bulk_bytes -= if flight.is_bulk { flight.bytes } else { 0 };
+        let load = &mut self.loads[flight.window as usize];
         *load = Load { bytes: load.bytes - flight.bytes, transfers: load.transfers - 1, since: now };
         self.awaited_piece.take_if(|piece| *piece == flight.transfer);
         flight.piece_since.inspect(|&since| self.ramp.note_answer(flight.bytes, now - since));
-        let Some((ticket, lane)) = flight.cargo else { return };
-        let state = &mut self.lanes[lane as usize];
-        match success {
-            Some(_) => state.note_success(),
-            None => state.note_refusal(now),
-        }
+        let Some((ticket, _)) = flight.cargo else { return };
         outbox.events.push_back(success.map_or(Event::Refused(ticket), |event| event(ticket)));
     }
 
     pub fn awaited(&self) -> Awaited {
         let since = |load: &Load| (load.transfers > 0).then_some(load.since);
         Awaited {
-            bytes: self.ordinary.bytes + self.urgent.bytes,
-            since: since(&self.ordinary).into_iter().chain(since(&self.urgent)).min(),
-            urgent_since: since(&self.urgent),
+            bytes: self.loads.iter().map(|load| load.bytes).sum(),
+            since: self.loads.iter().filter_map(since).min(),
+            urgent_since: since(&self.loads[Window::Urgent as usize]),
         }
-    }
-
-    /// When a paused lane may go on. A full window needs no timer: an answer opens it.
-    pub fn due(&self, now: Instant) -> Option<Instant> {
-        self.lanes.iter().map(|lane| lane.paused_until).filter(|&until| until > now).min()
     }
 
     pub fn shrink(&mut self) {
@@ -363,7 +377,7 @@ impl Sender {
     /// Returns every ticket, in the order in which they would have arrived.
     pub fn return_all(self, outbox: &mut Outbox) {
         let sent = self.flights.into_iter().filter_map(|flight| Some(flight.cargo?.0));
-        let leaving = self.lanes.into_iter().filter_map(|lane| Some(lane.leaving?.ticket));
+        let leaving = self.leaving.into_iter().flatten().map(|leaving| leaving.ticket);
         outbox.events.extend(sent.chain(leaving).map(Event::Returned));
     }
 }

@@ -37,7 +37,7 @@ const IPN_SCHEME: u8 = 2;
 const SERVICE: u16 = u16::from_be_bytes(*b"HR");
 
 /// Node number 0 means "nobody" in the ipn scheme.
-fn node_number(node: NodeId) -> u32 {
+pub fn node_number(node: NodeId) -> u32 {
     u32::from(node.number()) + 1
 }
 
@@ -131,6 +131,16 @@ pub fn payload(bundle: &[u8]) -> Result<&[u8], Fault> {
         }
     }
     Err(Fault::BadBundle)
+}
+
+/// The node that a bundle says it is from. It proves nothing.
+pub fn source(bundle: &[u8]) -> Option<u32> {
+    let mut cbor = Decoder::new(bundle);
+    cbor.array().and_then(|_| cbor.array()).ok()?;
+    // The version, the flags, the CRC's type and the destination.
+    (0..4).try_for_each(|_| cbor.skip()).ok()?;
+    let (_, (node, _)): (u8, (u32, u16)) = cbor.decode().ok()?;
+    Some(node)
 }
 
 fn skip_primary_block(cbor: &mut Decoder) -> Result<(), Fault> {

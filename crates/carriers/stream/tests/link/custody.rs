@@ -97,24 +97,17 @@ fn the_window_keeps_a_long_link_busy() {
 }
 
 #[test]
-fn a_full_peer_slows_its_lane_and_no_other() {
+fn what_a_full_peer_refuses_holds_up_nothing_else() {
     let mut pair = Pair::up(FIBER);
-    pair.b.verdict = |bundle| Some(if bundle.lane().is_urgent() { Verdict::Kept } else { Verdict::Full });
-    pair.send(Kind::Normal, 50);
-    let start = pair.now;
-    while pair.now - start < seconds(60) {
-        pair.run_until(seconds(9), |pair| !pair.a.fates.is_empty()).unwrap();
-        assert!(matches!(pair.a.fates.pop(), Some(Event::Refused(_))));
-        pair.send(Kind::Normal, 50);
+    pair.b.verdict =
+        |bundle| Some(if bundle.envelope.sealed.len() == 50 { Verdict::Full } else { Verdict::Kept });
+    for kind in [Kind::Normal, Kind::Emergency].repeat(10) {
+        let refused = pair.send(Kind::Normal, 50);
+        pair.run(millis(10));
+        let other = pair.send(kind, 60);
+        pair.run(millis(10));
+        assert_eq!(std::mem::take(&mut pair.a.fates), [Event::Refused(refused), Event::Handed(other)]);
     }
-    assert!(pair.b.arrived.len() < 15, "{} tries", pair.b.arrived.len());
-
-    let emergency = pair.send(Kind::Emergency, 50);
-    pair.run(millis(10));
-    assert_eq!(pair.a.fates, [Event::Handed(emergency)]);
-    pair.b.verdict = |_| Some(Verdict::Kept);
-    pair.run(seconds(9));
-    assert!(matches!(pair.a.fates[1], Event::Handed(_)));
 }
 
 #[test]

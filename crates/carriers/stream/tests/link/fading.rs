@@ -50,3 +50,19 @@ fn after_a_session_that_ended_under_a_photo_the_next_sends_only_what_the_line_ta
         assert!(pair.run_until(limit, has_come(Kind::Bulk)).is_some(), "at {rate_bps} bit/s");
     }
 }
+
+#[test]
+fn texts_do_not_hold_back_a_photo_that_starts_small() {
+    let mut pair = Pair::up("carrier = 'satellite'\nrate_bps = 10000000\ndelay_ms = 300\nloss = 0.0");
+    pair.set_cut(true);
+    pair.send(Kind::Bulk, 400_000);
+    pair.run(seconds(10));
+    pair.set_cut(false);
+    pair.run_until(seconds(20), Pair::is_up).unwrap();
+    for turn in 0..1500 {
+        pair.send(Kind::Normal, 200);
+        (turn == 50).then(|| pair.send(Kind::Bulk, 400_000));
+        pair.run(millis(20));
+    }
+    assert!(pair.b.arrived.iter().any(|it| it.1.envelope.kind == Kind::Bulk));
+}

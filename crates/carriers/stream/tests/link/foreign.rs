@@ -4,7 +4,7 @@ use bytes::Bytes;
 use harbor_bundle::Kind;
 use harbor_carrier::{Carrier, ContactState, Event, Ticket, Verdict};
 use harbor_physics::End;
-use harbor_region::{NodeKeys, Plan};
+use harbor_region::{LinkId, NodeKeys, Plan};
 use harbor_stream::{Connection, Foreign, Input, Output};
 
 use crate::pair::*;
@@ -13,7 +13,6 @@ const CONNECTION: Connection = Connection(1);
 const FOREIGN: Foreign = Foreign { links: &[LINK], ..Foreign::NONE };
 const XFER_SEGMENT: u8 = 1;
 const XFER_ACK: u8 = 2;
-const XFER_REFUSE: u8 = 3;
 const KEEPALIVE: u8 = 4;
 
 /// Gives the side these bytes, and returns what it writes.
@@ -42,9 +41,13 @@ fn meet_relay(mut side: Side, is_foreign: bool) -> Side {
         while side.streams.poll_event().is_some() {}
     }
     side.streams.handle(now, Input::Opened { connection: CONNECTION, dialled: Some(LINK) });
-    let limits = [1024_u64, 65_536].map(u64::to_be_bytes).concat();
-    converse(&mut side, &[b"dtn!\x04\x00\x07\x00\x3c", &limits[..], b"\x00\x07ipn:9.0\0\0\0\0"].concat());
+    converse(&mut side, &relays_greeting());
     side
+}
+
+fn relays_greeting() -> Vec<u8> {
+    let limits = [1024_u64, 65_536].map(u64::to_be_bytes).concat();
+    [b"dtn!\x04\x00\x07\x00\x3c", &limits[..], b"\x00\x07ipn:9.0\0\0\0\0"].concat()
 }
 
 #[test]
@@ -223,7 +226,7 @@ fn a_bundle_that_the_relay_only_delays_is_sent_once() {
 }
 
 #[test]
-fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
+fn a_forged_or_reflected_bundle_is_dropped_and_the_relay_is_not_blamed() {
     let pair = Pair::new(FIBER);
     let impostor = Side::new(&pair.plan, End::A, &NodeKeys::new([9; 32], [0; 32]), 0, pair.now);
     let (mut impostor, mut b) = (meet_relay(impostor, true), meet_relay(pair.b, true));
@@ -231,7 +234,7 @@ fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
         side.offer(pair.now, bundle(Kind::Normal, 50));
         converse(side, &[])
     });
-    assert!(transfers.iter().all(|transfer| converse(&mut b, transfer)[0] == XFER_REFUSE));
+    assert!(transfers.iter().all(|transfer| converse(&mut b, transfer)[0] == XFER_ACK));
     assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, ContactState::Foreign));
 }
 
@@ -284,8 +287,51 @@ fn a_neighbour_of_release_0_3_hands_nothing_over_and_is_named_until_it_is_upgrad
         \x08\x81\x08\xe2\x8c\xf9N\x17$~L,\x87\xa2A\"\xbb\\D[/\xbb\xfc\xff";
     let mut link = Relayed::new();
     let b = &mut link.sides[1];
-    assert_eq!(converse(b, TRANSFER)[0], XFER_REFUSE);
+    assert_eq!(converse(b, TRANSFER)[0], XFER_ACK);
     assert_eq!((b.arrived.len(), b.streams.other_version(LINK)), (0, Some(4)));
     link.run(5, false);
     assert_eq!(link.sides[1].streams.other_version(LINK), None);
+}
+
+/// Hardy would offer the same bundle for ever.
+#[test]
+fn the_relay_is_never_sent_a_refusal_that_is_meant_for_the_neighbour() {
+    let mut link = Relayed::new();
+    link.sides[1].verdict = |_| Some(Verdict::Full);
+    let ticket = link.send(Kind::Normal, 50);
+    let transfer = converse(&mut link.sides[0], &[]);
+    let answer = converse(&mut link.sides[1], &transfer);
+    assert_eq!(answer[0], XFER_ACK);
+    converse(&mut link.sides[0], &relay(&answer).1);
+    assert_eq!(link.sides[0].fates, [Event::Refused(ticket)]);
+}
+
+#[test]
+fn a_bundle_that_the_relay_gives_to_another_links_session_arrives_on_its_own_link() {
+    let ((plan, keys), now) = (fork(), harbor_bundle::Instant::ZERO + seconds(1000));
+    let mut b = meet_relay(Side::new(&plan, End::B, &keys[1], 0, now), true);
+    let ticket = b.offer(now, bundle(Kind::Emergency, 50));
+    let transfer = converse(&mut b, &[]);
+
+    let (mut a, connection, other) = (Side::new(&plan, End::A, &keys[0], 0, now), Connection(2), LinkId(1));
+    a.streams.set_plan(now, &plan, Foreign { links: &[LINK, other], ..FOREIGN });
+    a.streams.handle(now, Input::Opened { connection, dialled: Some(other) });
+    for bytes in [relays_greeting(), transfer] {
+        a.streams.handle(now, Input::Received { connection, bytes: bytes.into() });
+    }
+    // Its own link has had no session until now.
+    let mut a = meet_relay(a, false);
+    assert_eq!((a.arrived.len(), a.faults("forged")), (1, 0));
+
+    let again = b.offer(now, b.held.bundles[&ticket].clone());
+    a.streams.handle(now, Input::Received { connection, bytes: converse(&mut b, &[]).into() });
+    converse(&mut b, &relay(&converse(&mut a, &[])).1);
+    assert_eq!(b.fates, [Event::Handed(again)]);
+}
+
+#[test]
+fn a_piece_for_a_slow_relay_is_only_seconds_long() {
+    let mut side = meet_relay(Pair::new(SLOW).a, true);
+    side.offer(harbor_bundle::Instant::ZERO, bundle(Kind::Bulk, 150_000));
+    assert!((1200..6000).contains(&converse(&mut side, &[]).len()));
 }

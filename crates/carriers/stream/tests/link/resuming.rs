@@ -211,3 +211,28 @@ fn a_photo_that_is_cancelled_on_the_way_gives_up_the_link() {
     assert_eq!(pair.a.fates, [Event::Handed(small)]);
     assert!(written(&pair) - before < 10_000 && pair.b.faults("bad_pieces") == 0);
 }
+
+#[test]
+fn one_links_remnants_leave_anothers_their_place_in_the_file() {
+    let ((plan, keys), now) = (fork(), harbor_bundle::Instant::ZERO);
+    let mut side = Side::new(&plan, End::A, &keys[0], 0, now);
+    let kept = |link: &str, id: u8, bytes| {
+        let tag: [u8; 8] = blake3::hash(link.as_bytes()).as_bytes()[..8].try_into().unwrap();
+        (tag, [id; 16], 1000_u32, vec![id; bytes])
+    };
+    let largest = Kind::Bulk.largest_sealed_bytes();
+    let file =
+        postcard::to_extend(&vec![kept("a-c", 1, largest), kept("a-c", 2, largest)], b"HARBORR1".to_vec());
+    let mut pair = Pair::new(SLOW);
+    side.streams.restore_remnants(pair.now, &file.unwrap());
+    let mut slow = plan.region.clone();
+    slow.links[0] = pair.plan.region.links[0].clone();
+    let plan = std::sync::Arc::new(harbor_region::Plan::with_seeded_keys(slow, 1).0);
+    side.streams.set_plan(pair.now, &plan, harbor_stream::Foreign::NONE);
+    (pair.a, pair.b) = (side, Side::new(&plan, End::B, &keys[1], 0, pair.now));
+    pair.b.offer(pair.now, photo());
+    pair.run(seconds(40));
+    pair.set_cut(true);
+    pair.run(seconds(60));
+    assert!(pair.a.streams.poll_remnants(pair.now).unwrap().len() > 2 * largest + 10_000);
+}

@@ -49,3 +49,12 @@ fn news_leaves_most_of_a_link_to_mail_and_takes_all_that_mail_leaves() {
     assert!((1..=3).contains(&pair.b.control.len()), "{} went first", pair.b.control.len());
     pair.run_until(seconds(120), |pair| pair.b.control.len() == 20).unwrap();
 }
+
+#[test]
+fn news_leaves_a_file_its_share_too() {
+    let mut pair = Pair::up(&satellite(32_000, 300));
+    (0..200).for_each(|_| pair.a.held.tell(Bytes::from(vec![1; 2000])));
+    pair.send(Kind::Bulk, 30_000);
+    pair.run_until(seconds(300), |pair| pair.b.arrived.len() == 1).unwrap();
+    assert!((1..=12).contains(&pair.b.control.len()), "{} went first", pair.b.control.len());
+}

@@ -29,6 +29,7 @@ mod real_storm;
 mod rosters;
 mod seeds;
 mod silent_cut;
+mod slow_links;
 mod stories;
 mod story;
 mod stranded;

@@ -3,12 +3,6 @@
 use crate::stranded::play_open;
 
 #[test]
-#[should_panic(expected = "could have arrived, and was never shown")]
-fn known_issue_a_message_that_could_arrive_is_shown() {
-    play_open("103001097");
-}
-
-#[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_text_arrives_within_a_calm_day() {
     play_open("99001985");

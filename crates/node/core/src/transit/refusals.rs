@@ -2,11 +2,14 @@
 //!
 //! Such mail may wait for days. Were all of it tried again and again, it would fill the carriers' queues
 //! and hold up mail that has room. So one bundle tries now and then, and the rest follow once it is taken.
+//! The tries of all destinations together take a bounded share of a hop, in turn, and wait behind all other mail of their lane.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
+use harbor_routing::Hop;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
 
@@ -14,21 +17,27 @@ use crate::custody::{Entry, Fingerprint, Role};
 
 /// Rests are counted in whole seconds.
 pub const SHORTEST_REST: Duration = Duration::from_secs(1);
-/// It is well past the pause that a refusal gives a link's lane, or the lane would never be open.
 const LONGEST_BY_LINK: Duration = Duration::from_secs(15);
 /// By air each try costs the neighbour duty. An emergency's then take at most a third of a duty of 1%.
 const LONGEST_FOR_EMERGENCIES: Duration = Duration::from_secs(120);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(1800);
 
-/// Mail for any more is held back only by the carriers.
-const MAX_DESTINATIONS: usize = 4096;
+/// A lane's tries take at most one part in so many of a hop.
+const SHARE: u32 = 6;
+/// A try lets mail pass that was sent up to this much later.
+pub const YIELDS_FOR: Duration = Duration::from_secs(3600);
 
 /// A mailbox and its target. Each lane has its own claim on room, and so has an emergency in any. Repairs are
-/// kept apart, as a neighbour with no room still takes a second copy of what it holds.
-type Destination = (Mailbox, NodeId, Lane, [bool; 2]);
+/// kept apart, as a neighbour with no room still takes a second copy of what it holds. So are notes, which take no
+/// room at their target, and may be what makes some.
+type Destination = (Mailbox, NodeId, Lane, [bool; 3]);
 
 #[derive(Default)]
-pub struct Refusals(FxHashMap<Destination, Refusal>);
+pub struct Refusals {
+    refused: FxHashMap<Destination, Refusal>,
+    /// Until when the tries' share is spoken for.
+    booked: BTreeMap<(Hop, Lane), Instant>,
+}
 
 struct Refusal {
     since: Instant,
@@ -41,6 +50,8 @@ struct Refusal {
     next_round: Instant,
     /// The bundle whose turn it is. It may go again if it comes back untried.
     trying: Option<Key>,
+    /// The hop on which the next try has its place already.
+    booking: Option<Hop>,
 }
 
 /// The rest before another try, which adds an eighth to the wait so far.
@@ -51,37 +62,57 @@ pub fn back_off(waited: Duration, is_by_link: bool, lane: Lane) -> Duration {
 
 impl Refusals {
     pub fn note(&mut self, now: Instant, key: Key, entry: &Entry) {
-        let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
-        let Some(destination) = destination(entry).filter(is_noted) else { return };
-        let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
+        let destination = destination(entry);
+        let since = self.refused.get(&destination).map_or(now, |refusal| refusal.since);
         let [gap, patience] =
             [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
-        self.0.insert(
+        self.refused.insert(
             destination,
-            Refusal { since, patience, next_try, last: (key, entry.fingerprint), next_round, trying: None },
+            Refusal {
+                since,
+                patience,
+                next_try,
+                last: (key, entry.fingerprint),
+                next_round,
+                trying: None,
+                booking: None,
+            },
         );
     }
 
     pub fn is_refused(&self, entry: &Entry) -> bool {
-        destination(entry).is_some_and(|it| self.0.contains_key(&it))
+        self.refused.contains_key(&destination(entry))
     }
 
     /// How long its destination's mail has been refused.
     pub fn age(&self, now: Instant, entry: &Entry) -> Duration {
-        destination(entry)
-            .and_then(|it| self.0.get(&it))
-            .map_or(Duration::ZERO, |refusal| now - refusal.since)
+        self.refused.get(&destination(entry)).map_or(Duration::ZERO, |refusal| now - refusal.since)
     }
 
-    /// Lets a bundle try for the rest, or else says how long it must wait.
-    pub fn take_turn(&mut self, now: Instant, key: Key, entry: &Entry) -> Result<(), Duration> {
-        let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) else { return Ok(()) };
+    /// Lets a bundle try for the rest, on a hop that it needs so long to cross, or else says how long it must wait.
+    pub fn take_turn(
+        &mut self,
+        now: Instant,
+        key: Key,
+        entry: &Entry,
+        (hop, crossing): (Hop, Duration),
+    ) -> Result<(), Duration> {
+        let Some(refusal) = self.refused.get_mut(&destination(entry)) else { return Ok(()) };
         // A newcomer that has the last one's key has not had its turn.
         let is_later = key >= refusal.last.0 && (key, entry.fingerprint) != refusal.last;
         let turn = if is_later { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
         if now < turn && refusal.trying != Some(key) {
             return Err((turn - now).max(SHORTEST_REST));
+        }
+        if refusal.trying != Some(key) && refusal.booking.take() != Some(hop) {
+            let booked = self.booked.entry((hop, entry.lane)).or_insert(now);
+            let start = now.max(*booked);
+            *booked = start + crossing * SHARE;
+            if start - now >= SHORTEST_REST {
+                (refusal.next_try, refusal.booking) = (start, Some(hop));
+                return Err(start - now);
+            }
         }
         (refusal.next_try, refusal.trying) = (now + refusal.patience, Some(key));
         Ok(())
@@ -89,23 +120,18 @@ impl Refusals {
 
     /// A bundle has been taken. True if others may have been waiting for that.
     pub fn end(&mut self, entry: &Entry) -> bool {
-        !self.0.is_empty() && destination(entry).is_some_and(|it| self.0.remove(&it).is_some())
+        !self.refused.is_empty() && self.refused.remove(&destination(entry)).is_some()
     }
 
     /// Forgets those that no bundle has tried for long.
     pub fn shrink(&mut self, now: Instant) {
-        self.0.retain(|_, refusal| now < refusal.next_try.max(refusal.next_round) + refusal.patience);
-        self.0.shrink_to(2 * self.0.len());
+        self.refused.retain(|_, refusal| now < refusal.next_try.max(refusal.next_round) + refusal.patience);
+        self.booked.retain(|_, until| now < *until);
+        self.refused.shrink_to(2 * self.refused.len());
     }
 }
 
-/// A note takes no room at its target, and may be what makes some.
-fn destination(entry: &Entry) -> Option<Destination> {
-    let destination = (
-        entry.to,
-        entry.course.target,
-        entry.lane,
-        [entry.marks.is_emergency(), entry.standing() == Standing::Repair],
-    );
-    (entry.role != Role::Note).then_some(destination)
+fn destination(entry: &Entry) -> Destination {
+    let claim = [entry.marks.is_emergency(), entry.standing() == Standing::Repair, entry.role == Role::Note];
+    (entry.to, entry.course.target, entry.lane, claim)
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Instant, Whereabouts as Signed};
 use harbor_region::NodeId;
+use harbor_routing::{Errand, PortId};
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ use crate::post::{self, Address, Letter};
 /// The receiver checks each new note's signature, so a batch costs it about 3 ms.
 const BATCH: usize = 64;
 const PACE: Duration = Duration::from_millis(20);
+/// A link that was backed up is looked at again after this, which is before it runs dry.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// The variant's number is the message's version.
 #[derive(Serialize, Deserialize)]
@@ -44,11 +47,55 @@ pub enum Message {
 pub struct Gossip {
     /// New notes, each with the neighbour that it came by.
     fresh: Vec<(Signed, Option<NodeId>)>,
-    /// Every neighbour that has been up. Where it is being sent notes to catch up: how far that has come.
-    neighbours: BTreeMap<NodeId, Option<Cursor>>,
+    /// Every neighbour that has been up.
+    neighbours: BTreeMap<NodeId, Owed>,
     next_batch: Option<Instant>,
     /// What the neighbours have been told.
     breadth: Option<u8>,
+    /// The router's, when the neighbours' links were last reviewed.
+    epoch: u64,
+}
+
+/// What waits for room on the link to a neighbour.
+#[derive(Default)]
+struct Owed {
+    /// Each resident's latest new note.
+    fresh: BTreeMap<Sender, Signed>,
+    /// Where it is being sent notes to catch up: how far that has come.
+    cursor: Option<Cursor>,
+    /// The quickest link to it, which alone is given all notes.
+    link: Option<PortId>,
+}
+
+impl Owed {
+    fn take_fresh(&mut self) -> Vec<Signed> {
+        std::iter::from_fn(|| self.fresh.pop_first()).map(|(_, note)| note).take(BATCH).collect()
+    }
+
+    fn take_older<D>(&mut self, cx: &Context<D>) -> Vec<Signed> {
+        let Some(Cursor { last, differs }) = self.cursor else { return Vec::new() };
+        let owed = cx.directory.gossiped_after(last).filter(|&(part, ..)| differs[part]);
+        let notes: Vec<_> = owed.map(|(.., note)| *note).take(BATCH).collect();
+        self.cursor = notes.last().map(|note| Cursor { last: Some(Sender::of(&note.key)), differs });
+        notes
+    }
+
+    /// Sends the new notes that the link has room for, and then perhaps a batch of older ones. False if no link is up.
+    fn send<D>(&mut self, cx: &mut Context<D>, neighbour: NodeId, mut catches_up: bool) -> bool {
+        while !cx.routes.is_backed_up(neighbour, Errand::Gossip) {
+            let mut notes = self.take_fresh();
+            if notes.is_empty() && std::mem::take(&mut catches_up) {
+                notes = self.take_older(cx);
+            }
+            if notes.is_empty() {
+                break;
+            }
+            if !Message::Notes(notes).send(cx, neighbour) {
+                return false;
+            }
+        }
+        true
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +107,16 @@ struct Cursor {
 impl Message {
     /// False if no link to the neighbour is up.
     pub fn send<D>(&self, cx: &mut Context<D>, neighbour: NodeId) -> bool {
-        cx.routes.send_control(neighbour, &postcard::to_allocvec(self).expect("gossip always encodes"))
+        let (errand, is_urgent) = match self {
+            Self::Post(to, letter) => (letter.errand(to.node), to.is_urgent()),
+            Self::Register(..) => (Errand::Registers, false),
+            Self::Release(..) | Self::Inquiry(..) => (Errand::Word, false),
+            Self::Digest(_) | Self::Notes(_) | Self::Batch(..) | Self::Parts(_) | Self::Breadth(_) => {
+                (Errand::Gossip, false)
+            }
+        };
+        let message = postcard::to_allocvec(self).expect("gossip always encodes");
+        cx.routes.send_control(neighbour, errand, is_urgent, &message)
     }
 }
 
@@ -81,7 +137,8 @@ impl Gossip {
 
 impl Whereabouts {
     pub fn greet<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId) {
-        self.gossip.neighbours.insert(neighbour, None);
+        let owed = self.gossip.neighbours.entry(neighbour).or_default();
+        (owed.cursor, owed.link) = (None, cx.routes.own_links_to(neighbour).first().copied());
         cx.directory.coverage.breadth().inspect(|&it| self.say(cx, neighbour, &Message::Breadth(it)));
         self.say(cx, neighbour, &Message::Digest(cx.directory.coverage.digest()));
     }
@@ -100,7 +157,8 @@ impl Whereabouts {
                     .into_iter()
                     .for_each(|(part, digest)| parts[usize::from(part)] ^= u64::from_le_bytes(digest));
                 let differs = std::array::from_fn(|part| parts[part] != 0);
-                self.gossip.neighbours.insert(neighbour, Some(Cursor { last: None, differs }));
+                self.gossip.neighbours.entry(neighbour).or_default().cursor =
+                    Some(Cursor { last: None, differs });
                 self.gossip.next_batch.get_or_insert(cx.now);
             }
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
@@ -128,10 +186,23 @@ impl Whereabouts {
     }
 
     fn say_to_all<D: Disk>(&mut self, cx: &mut Context<D>, message: &Message) {
-        self.gossip.neighbours.clone().into_keys().for_each(|neighbour| self.say(cx, neighbour, message));
+        Vec::from_iter(self.gossip.neighbours.keys().copied())
+            .into_iter()
+            .for_each(|neighbour| self.say(cx, neighbour, message));
+    }
+
+    /// Notes may have been lost with a link, so its ends compare again over any other that they have.
+    fn review_links<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let links =
+            self.gossip.neighbours.iter().filter_map(|(&neighbour, owed)| Some((neighbour, owed.link?)));
+        let lost = links.filter(|(neighbour, link)| !cx.routes.own_links_to(*neighbour).contains(link));
+        Vec::from_iter(lost).into_iter().for_each(|(neighbour, _)| self.greet(cx, neighbour));
     }
 
     pub(super) fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if std::mem::replace(&mut self.gossip.epoch, cx.routes.epoch()) != self.gossip.epoch {
+            self.review_links(cx);
+        }
         if let Some(breadth) =
             cx.directory.coverage.breadth().filter(|&it| self.gossip.breadth.replace(it) != Some(it))
         {
@@ -142,26 +213,18 @@ impl Whereabouts {
             return;
         }
         let fresh = std::mem::take(&mut self.gossip.fresh);
-        for (neighbour, cursor) in self.gossip.neighbours.clone() {
-            let unheard: Vec<_> =
-                fresh.iter().filter(|(_, from)| *from != Some(neighbour)).map(|(note, _)| *note).collect();
-            unheard.chunks(BATCH).for_each(|notes| self.say(cx, neighbour, &Message::Notes(notes.to_vec())));
-            if let Some(cursor) = cursor.filter(|_| is_due) {
-                self.catch_up(cx, neighbour, cursor);
+        let Gossip { neighbours, next_batch, .. } = &mut self.gossip;
+        neighbours.retain(|&neighbour, owed| {
+            let unheard = fresh.iter().filter(|(_, from)| *from != Some(neighbour));
+            owed.fresh.extend(unheard.map(|&(note, _)| (Sender::of(&note.key), note)));
+            let is_up = owed.send(cx, neighbour, is_due);
+            if is_up && (owed.cursor.is_some() || !owed.fresh.is_empty()) {
+                let due =
+                    cx.now + if cx.routes.is_backed_up(neighbour, Errand::Gossip) { PAUSE } else { PACE };
+                *next_batch = Some(next_batch.map_or(due, |next| next.min(due)));
             }
-        }
-    }
-
-    fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, cursor: Cursor) {
-        let owed = cx.directory.gossiped_after(cursor.last).filter(|&(part, ..)| cursor.differs[part]);
-        let notes: Vec<_> = owed.map(|(.., note)| *note).take(BATCH).collect();
-        let rest =
-            notes.last().map(|note| Cursor { last: Some(Sender::of(&note.key)), differs: cursor.differs });
-        self.gossip.neighbours.insert(neighbour, rest);
-        if !notes.is_empty() {
-            self.say(cx, neighbour, &Message::Notes(notes));
-            self.gossip.next_batch = Some(cx.now + PACE);
-        }
+            is_up
+        });
     }
 
     fn say<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, message: &Message) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use harbor_store::Disk;
-use harbor_sync::{Pace, Peer, Table};
+use harbor_sync::{Peer, Table};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Resident;
@@ -114,7 +114,7 @@ impl Register {
     fn peer<D>(&mut self, cx: &mut Context<D>, node: NodeId) -> &mut Peer<Name> {
         self.deadline = Some(Instant::ZERO);
         self.peers.entry(node).or_insert_with(|| {
-            let mut peer = Peer::new(cx.ties.draw(), Pace::LINK);
+            let mut peer = Peer::new(cx.ties.draw(), post::pace(cx, node));
             peer.note_change(SUM);
             peer
         })
@@ -123,6 +123,7 @@ impl Register {
     pub fn drive<D>(&mut self, cx: &mut Context<D>) {
         if self.epoch.replace(cx.routes.epoch()) != self.epoch {
             self.peers.retain(|&node, _| is_linked(cx, node));
+            self.peers.iter_mut().for_each(|(&node, peer)| peer.set_pace(post::pace(cx, node)));
             linked_heirs(cx).into_iter().for_each(|heir| _ = self.peer(cx, heir));
         }
         if self.narrowed.0 != cx.directory.coverage.breadth() {

@@ -43,7 +43,9 @@ impl Rider for Spread {
 
     fn announce(&self, carrier: CarrierId, add: &mut dyn FnMut(SegmentId, Precedence)) {
         let own = self.due.iter().filter(|((owner, _), _)| *owner == carrier);
-        own.for_each(|&((_, segment), urgency)| add(segment, Precedence::As(urgency)));
+        for &(way, urgency) in own {
+            add(way.1, self.links.get(&way).map_or(Precedence::As(urgency), Link::precedence));
+        }
     }
 
     fn message(&mut self, now: Instant, way: Way, most_bytes: usize, _: bool) -> Option<Bytes> {

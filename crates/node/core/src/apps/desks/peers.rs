@@ -57,6 +57,8 @@ pub enum Note {
     AskAfter(Untaken),
     /// From an heir, to which a note for this gateway has come. Radios tell a far node of no such loss.
     Gone(NodeId),
+    /// From that heir, once the gateway is in its reach again.
+    Back(NodeId),
     /// A call's whole [`Row`], which has come by hand.
     Carried(Name, Bytes),
 }
@@ -66,6 +68,8 @@ pub struct Peers {
     gateways: BTreeMap<NodeId, Gateway>,
     /// Each with its heir, and until when.
     gone: BTreeMap<NodeId, (NodeId, Instant)>,
+    /// The gateways that this node has said are gone, each with whom it told.
+    said_gone: BTreeSet<(NodeId, NodeId)>,
     mirror: Option<NodeId>,
     /// The mirrors that have calls which need a person here.
     entrusted: BTreeSet<NodeId>,
@@ -105,7 +109,7 @@ impl Way {
     /// Custody seldom loses a note, so one is repeated only as often as the scarcest radio on its way can well afford.
     pub fn pace<D>(self, cx: &mut Context<D>, target: NodeId) -> Pace {
         let least_wait = match self {
-            Self::Link => return Pace::LINK,
+            Self::Link => return post::pace(cx, target),
             Self::Urgent => Duration::from_secs(300),
             Self::Calm => Duration::from_secs(3600),
         };
@@ -196,7 +200,7 @@ impl Peers {
         syncs.entry(way).or_insert_with(|| Peer::new(cx.ties.draw(), way.pace(cx, node)))
     }
 
-    fn review<D>(&mut self, cx: &mut Context<D>, table: &mut Table) {
+    fn review<D: Disk>(&mut self, cx: &mut Context<D>, table: &mut Table) {
         let is_any_back = self.gone.extract_if(.., |_, (_, until)| *until <= cx.now).count() > 0;
         let epoch = (cx.routes.epoch(), cx.ties.mirror());
         if self.epoch.replace(epoch) == Some(epoch) && !is_any_back {
@@ -205,13 +209,20 @@ impl Peers {
         if std::mem::replace(&mut self.mirror, choose_mirror(cx)) != self.mirror {
             table.touch_all();
         }
+        for (gateway, told) in self.said_gone.clone() {
+            if self.stand_in(cx, gateway) == Some(gateway) {
+                self.said_gone.remove(&(gateway, told));
+                send(cx, told, Way::Urgent, &Note::Back(gateway));
+            }
+        }
         // The mirror may have calls that this node has lost.
         for node in Vec::from_iter(self.gateways.keys().copied().chain(self.mirror)) {
             self.review_way(cx, table, node);
         }
     }
 
-    /// A link starts afresh, with all that is owed. Notes outlast a lost route, so they are not sent again any sooner.
+    /// A link starts afresh, with all that is owed. A note for a gateway that was out of reach may have ended at its heir, so
+    /// it goes again when that gateway is back.
     fn review_way<D>(&mut self, cx: &mut Context<D>, table: &mut Table, node: NodeId) {
         let reach = match cx.routes.graph().plan().key(node).is_some() {
             true if post::is_linked(cx, node) => Reach::Link,
@@ -220,11 +231,17 @@ impl Peers {
         };
         let before = self.gateways.get(&node).map(|gateway| gateway.reach);
         if before == Some(reach) {
+            if let Some(sync) = self.gateways.get_mut(&node).and_then(|it| it.syncs.get_mut(&Way::Link)) {
+                sync.set_pace(Way::Link.pace(cx, node));
+            }
             return;
         }
         let gateway = self.gateways.entry(node).or_default();
         (gateway.reach, gateway.silent_since) = (reach, (reach == Reach::None).then_some(cx.now));
         gateway.syncs.retain(|&way, _| way != Way::Link && reach != Reach::Link);
+        if before == Some(Reach::None) {
+            gateway.syncs.values_mut().for_each(Peer::resume);
+        }
         if reach == Reach::Link {
             self.sync(cx, node, Way::Link).meet();
         }
@@ -377,6 +394,7 @@ impl Desks {
                     if from != cx.me && cx.routes.graph().plan().key(from).is_some() =>
                 {
                     send(cx, from, Way::Urgent, &Note::Gone(to));
+                    self.peers.said_gone.insert((to, from));
                 }
                 Ok(_) => {}
                 Err(_) => cx.tally.drop("malformed_note"),
@@ -394,7 +412,10 @@ impl Desks {
                     self.peers.gone.insert(node, (from, cx.now + GONE_TIME));
                     self.peers.review_way(cx, &mut self.table, node);
                 }
-                Note::Gone(_) => {}
+                Note::Back(node) if self.peers.gone.remove(&node).is_some() => {
+                    self.peers.review_way(cx, &mut self.table, node)
+                }
+                Note::Gone(_) | Note::Back(_) => {}
                 Note::AskAfter(call) => self.answer_for(cx, call),
                 Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row),
             }

@@ -1,0 +1,13 @@
+# Tries of refused mail kept all other mail off a link
+
+**Found by** a tester, which is a model.
+
+**How it showed.** A gateway was full of mail for absent phones, and its neighbour held more for 150 of them. A text for someone who was attached there never crossed.
+
+**Cause.** A refusal had two back-offs. The link paused the whole lane for up to 8 s, and each mailbox tried again every 15 s in its old place in the queue. So the tries came faster than the lane took them, and stayed ahead of all newer mail.
+
+**Fix.** The lane's pause is gone. A try lets other mail of its lane pass, on the air too, and the tries of a lane take at most a sixth of a hop, in turn, so that later lanes get the rest. Notes, which a border may refuse, and destinations past the first 4,096 were held back only by that pause, and now rest like any other.
+
+**Tests.** `mail_that_can_be_taken_passes_mail_that_was_refused` in `lab/faults/tests/system/slow_links.rs`, and the script of this name. `what_a_full_peer_refuses_holds_up_nothing_else` replaces `a_full_peer_slows_its_lane_and_no_other`, which pinned the pause.
+
+**Cost, and what is left.** When room comes back, the first bundle of each refused mailbox crosses at a sixth of the hop's rate. Under a backlog that never ends, a try waits for up to an hour of newer mail.

@@ -1,0 +1,13 @@
+# Two links through one relay hardly worked
+
+**Found by** a tester, which is a model.
+
+**How it showed.** Of 12 emergencies, 11 were not confirmed within a minute.
+
+**Cause.** Both sessions bear the node's one name, so the relay gave a bundle to either. A session tried only its own key.
+
+**Fix.** A bundle that a session can't open goes to the foreign link whose neighbour it names as its source, and must open there. It waits for that link's session if need be, up to 16 MiB. A name for each session would have needed a route for each at the relay.
+
+**Tests.** `a_bundle_that_the_relay_gives_to_another_links_session_arrives_on_its_own_link` in `carriers/stream/tests/link/foreign.rs`, and the script of this name.
+
+**Cost, and what is left.** Two links to the same neighbour through the same relay are still not told apart.
