@@ -169,36 +169,52 @@ pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
             (files_in(&args.folder, EXTENSION)?, files_in(&args.folder, BULLETINS_EXTENSION)?);
         ensure!(paths.len() + bulletins.len() > 0, "{} has no .{EXTENSION} files", args.folder.display());
         let mut port = FilePort::connect(&args.config).await?;
-        let (mut imported, mut files, mut is_complete) =
-            (0, 0, import_bulletins(&mut port, bulletins).await?);
-        for path in paths {
-            let problem = match read_bounded(&path) {
-                Err(error) => error.to_string(),
-                Ok(contents) => match port.ask(&Request::Here(Input::Import(contents.into()))).await? {
-                    Output::Imported { kept, left, is_failing } => {
-                        (imported, files) = (imported + kept, files + 1);
-                        if left.is_empty() {
-                            continue;
-                        }
-                        let why = if is_failing { "is failing, and has not kept" } else { "has no room for" };
-                        format!("the store {why} {} bundles: import it again later", left.len())
-                    }
-                    // One stick may call at several nodes.
-                    Output::Refused(refusal @ Refusal::ForAnother(_)) => {
-                        say!("Skipping {path:?}: {refusal}")?;
-                        continue;
-                    }
-                    Output::Refused(refusal) => refusal.to_string(),
-                    _ => bail!("the node answered another question"),
-                },
-            };
-            complain(format_args!("{path:?}: {problem}"));
-            is_complete = false;
+        let has_bulletins = import_bulletins(&mut port, bulletins).await?;
+        let (mut imported, mut files, mut is_whole) = import_bundles(&mut port, paths).await?;
+        let mut is_complete = has_bulletins && is_whole;
+        // Whoever imports a stick with nothing new wants it all again, and the node has now forgotten those files.
+        if imported == 0 && is_whole {
+            (imported, files, is_whole) = import_bundles(&mut port, files).await?;
+            is_complete &= is_whole;
         }
-        port.ask(&Request::EndImport).await?;
-        say!("Imported {imported} bundles from {files} files")?;
+        say!("Imported {imported} bundles from {} files", files.len())?;
         Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
+}
+
+/// Returns how many the node has taken, the files that were for it, and whether nothing was left out.
+async fn import_bundles(
+    port: &mut FilePort,
+    paths: Vec<PathBuf>,
+) -> anyhow::Result<(u64, Vec<PathBuf>, bool)> {
+    let (mut imported, mut files, mut is_complete) = (0, Vec::new(), true);
+    for path in paths {
+        let problem = match read_bounded(&path) {
+            Err(error) => error.to_string(),
+            Ok(contents) => match port.ask(&Request::Here(Input::Import(contents.into()))).await? {
+                Output::Imported { kept, left, is_failing } => {
+                    imported += kept;
+                    files.push(path.clone());
+                    if left.is_empty() {
+                        continue;
+                    }
+                    let why = if is_failing { "is failing, and has not kept" } else { "has no room for" };
+                    format!("the store {why} {} bundles: import it again later", left.len())
+                }
+                // One stick may call at several nodes.
+                Output::Refused(refusal @ Refusal::ForAnother(_)) => {
+                    say!("Skipping {path:?}: {refusal}")?;
+                    continue;
+                }
+                Output::Refused(refusal) => refusal.to_string(),
+                _ => bail!("the node answered another question"),
+            },
+        };
+        complain(format_args!("{path:?}: {problem}"));
+        is_complete = false;
+    }
+    port.ask(&Request::EndImport).await?;
+    Ok((imported, files, is_complete))
 }
 
 async fn export_bulletins(port: &mut FilePort, folder: &Path) -> anyhow::Result<()> {

@@ -42,6 +42,12 @@ impl Marks {
         self.add(by, mark, unix_s);
     }
 
+    /// Makes it new again, without saying that this dispatcher won't take it.
+    pub fn reopen(&mut self, by: Initials, unix_s: u32) {
+        self.add(by, Mark::New, unix_s);
+        self.0.iter_mut().for_each(|entry| entry.mark = None);
+    }
+
     /// Replaces only this dispatcher's own.
     pub fn add(&mut self, by: Initials, mark: Mark, unix_s: u32) {
         let version = self.0.iter().map(|entry| entry.version.saturating_add(1)).fold(unix_s, u32::max);

@@ -1,7 +1,7 @@
 //! What imports have left out for lack of room.
 //!
 //! A node remembers nothing of mail that has been collected. If each import began at the start of the stick, the same
-//! bundles would fill the store every time. So until one leaves nothing out, each takes only what is left.
+//! bundles would fill the store every time. So each takes only what is left, until one finds nothing left on its stick.
 //! That holds only while the store loses nothing: after a loss, every stick is wanted whole again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,9 +27,9 @@ pub(crate) struct Imports {
     lengths: Lengths,
     /// For each file of which something is in, the places in it of the bundles that are not.
     left: BTreeMap<FileId, Vec<u32>>,
-    /// The files of the import that is under way, and whether it has left anything out.
+    /// The files of the import that is under way, and whether anything of them was left.
     files: BTreeSet<FileId>,
-    is_partial: bool,
+    has_news: bool,
     /// How much damage the store had found since the node started, when `left` was last begun afresh.
     damage: u64,
 }
@@ -42,15 +42,7 @@ impl Imports {
             Some((left, postcard::from_bytes(rest).unwrap_or_default()))
         };
         let (left, lengths) = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Self {
-            path,
-            roll: Roll::of(data),
-            lengths,
-            left,
-            files: BTreeSet::new(),
-            is_partial: false,
-            damage: 0,
-        }
+        Self { path, roll: Roll::of(data), lengths, left, files: BTreeSet::new(), has_news: false, damage: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,7 +83,7 @@ impl Imports {
 
     pub fn note(&mut self, file: FileId, kept: u64, left: &[u32]) {
         self.files.insert(file);
-        self.is_partial |= !left.is_empty();
+        self.has_news |= kept > 0 || !left.is_empty();
         if kept > 0 {
             self.left.insert(file, left.to_vec());
         }
@@ -99,11 +91,11 @@ impl Imports {
 
     /// The command has been through the whole stick, or else has gone.
     pub async fn end(&mut self, is_through: bool) {
-        let (files, is_partial) = (std::mem::take(&mut self.files), std::mem::take(&mut self.is_partial));
+        let (files, has_news) = (std::mem::take(&mut self.files), std::mem::take(&mut self.has_news));
         if files.is_empty() {
             return;
         }
-        if is_through && !is_partial {
+        if is_through && !has_news {
             self.left.retain(|file, _| !files.contains(file));
         } else if self.left.len() > MOST_FILES {
             self.left.retain(|file, _| files.contains(file));

@@ -117,7 +117,10 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await maria.open("Smoke from the mill");
     await Promise.all([maria.hearsNothing(), dev.hearsAlarmGoOn()]);
     await maria.button("Take the call").dblclick({ delay: 80 });
+    const toast = maria.screen.page.getByText("Rosa Díaz: The call is yours.");
+    await toast.waitFor();
     await maria.open("HYPERLINK");
+    assert.equal(await toast.count(), 0);
     await maria.screen.click(maria.button("Take the call"));
     await dev.screen.page.getByRole("button", { name: "Taken 2" }).waitFor();
     await dev.hearsNothing();
@@ -200,7 +203,8 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosaIsTold(/Maria has taken your call/);
     await maria.screen.click(maria.button("Close the call"));
     await dev.show("Closed");
-    await dev.row("A child is inside", "Closed by Maria").waitFor();
+    await dev.row("Smoke from the mill", "A child is inside", "Closed by Maria").waitFor();
+    assert.equal(await dev.rows.count(), 1);
     await dev.screen.inspect("closed");
   });
 
@@ -327,6 +331,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await maria.row("Eve", "A tree is on the house").waitFor();
     await dev.screen.page.getByRole("searchbox").fill("");
     await dev.screen.page.locator("#filters").waitFor({ state: "hidden" });
+    await dev.screen.page.getByText(/no longer listed as a dispatcher/).waitFor();
     assert.doesNotMatch(cove.script("Dev", "calls", "--all"), /A tree/);
     assert.deepEqual(
       [maria, dev].flatMap(({ screen }) => screen.faults),
@@ -344,6 +349,20 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await maria.show("Closed");
     const log = readFileSync(await maria.screen.save("Export all as CSV"), "utf8");
     assert.match(log, /"Rosa Díaz","quay","Smoke from the mill".*"Rosa Vega","quay","We are at the gate"/s);
+  });
+
+  await step("a dispatcher's own calls leave the new ones in sight", async () => {
+    for (const name of ["Fay", "Gus", "Hal", "Ida", "Jo"]) {
+      cove.settle(name);
+      cove.script(name, "call", `${name} is cut off`);
+      await maria.show("New");
+      await maria.open(`${name} is cut off`);
+      await maria.screen.click(maria.button("Take the call"));
+      await maria.row("Yours", `${name} is cut off`).waitFor();
+    }
+    await maria.screen.page.locator("#list-scroller").evaluate((list) => list.scrollTo(0, 0));
+    const first = maria.screen.list.locator("div:has(h3:text('New calls')) > ul .row").first();
+    assert.ok(await first.evaluate((row) => row.getBoundingClientRect().bottom <= innerHeight));
   });
 
   await step("later words that have reached no desk leave it said who has the call", async () => {

@@ -678,6 +678,12 @@ export default {
     "{name} 正在处理，对方会看到已由您接管。",
   ],
   "Keep it as mine": ["Quedármela", "Kenbe l pou mwen", "由我继续处理"],
+  "In another county: {name}": ["En otro condado: {name}", "Nan yon lòt konte: {name}", "在另一个县：{name}"],
+  "This device is no longer listed as a dispatcher’s, and gets no calls. Ask the network’s operator.": [
+    "Este dispositivo ya no figura como el de un operador y no recibe llamadas. Consulte a quien administra la red.",
+    "Aparèy sa a pa sou lis operatè yo ankò, epi li pa resevwa apèl. Mande moun ki jere rezo a.",
+    "此设备已不在调度员名单中，不会再收到求助。请询问网络管理员。",
+  ],
   "The call is yours.": ["La llamada es suya.", "Apèl la se pa ou.", "此求助由您处理。"],
   "The call is back in the queue.": ["La llamada volvió a la cola.", "Apèl la tounen nan liy lan.", "求助已放回队列。"],
   "Two dispatchers took this call without knowing of each other. Agree who keeps it.": [

@@ -159,7 +159,7 @@ name: string | null,
  */
 position: Place | null,
 /**
- * Where the caller's app was attached. For an emergency text, their home.
+ * Where the caller's app was attached, or abroad that county. For an emergency text, their home.
  */
 gateway: string | null, gateway_position: Place | null,
 /**

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToApp};
 use harbor_bundle::{Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, ResidentKey, Route, Standing};
-use harbor_region::{Desk, NodeId};
+use harbor_region::{Desk, NodeId, Plan};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +34,10 @@ const FIRST_REPEAT: Duration = Duration::from_secs(60);
 pub struct Calls {
     held: FxHashMap<Key, Held>,
     looks: BTreeSet<(Instant, Key)>,
+    /// The serial and the dispatchers of the plan by which they were sent on, and the most that any plan has listed.
+    serial: Option<u64>,
+    listed: Vec<Mailbox>,
+    places: usize,
 }
 
 struct Held {
@@ -93,6 +97,20 @@ impl Calls {
         })
     }
 
+    /// A copy lists dispatchers by their places in the plan, so a newcomer would pass for the one whose place she has.
+    /// Each call is then sent on afresh, as after a restart.
+    fn follow(&mut self, now: Instant, plan: &Plan) {
+        if self.serial.replace(plan.serial) == Some(plan.serial) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.listed, plan.region.desks.iter().map(Mailbox::of).collect());
+        self.places = self.places.max(before.len());
+        if self.listed.iter().take(self.places).any(|desk| !before.contains(desk)) {
+            self.looks = self.held.keys().map(|&key| (now, key)).collect();
+            self.held.values_mut().for_each(|held| (held.sent_on, held.next_look) = (None, now));
+        }
+    }
+
     fn watch(&mut self, key: Key, held: Held) {
         self.looks.insert((held.next_look, key));
         self.held.insert(key, held);
@@ -127,6 +145,7 @@ impl Apps {
     }
 
     pub(super) fn review_calls<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.calls.follow(cx.now, cx.routes.graph().plan());
         for (key, print) in std::mem::take(&mut cx.custody.watched.calls) {
             // No desk of ours could open a call for another county's.
             let ours = cx.custody.index.get(key).filter(|entry| !entry.to.home.is_abroad());

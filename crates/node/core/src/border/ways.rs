@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Call, Instant, Route, Trail};
+use harbor_bundle::{Bundle, Instant, Route, Trail};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
@@ -186,11 +186,7 @@ pub fn send_spare_abroad<D: Disk>(
     course: Course,
 ) -> Option<Key> {
     let bundle = cx.custody.peek(cx.now, key)?;
-    let may_cross = match entry.role {
-        Role::Note => crosses_borders(&bundle.envelope.sealed),
-        // A call moves on to another desk by itself.
-        _ => Call::of(&bundle.envelope).is_none(),
-    };
+    let may_cross = entry.role != Role::Note || crosses_borders(&bundle.envelope.sealed);
     let route = Route { trail: entry.trail.afresh(), ..course.onto(bundle.route) };
     may_cross.then(|| cx.take_in(Bundle { route, ..bundle }))?.inspect(|_| cx.tally.count("sent_round"))
 }

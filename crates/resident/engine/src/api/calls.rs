@@ -47,7 +47,7 @@ pub struct Call {
     pub name: Option<String>,
     /// The same.
     pub position: Option<Place>,
-    /// Where the caller's app was attached. For an emergency text, their home.
+    /// Where the caller's app was attached, or abroad that county. For an emergency text, their home.
     pub gateway: Option<String>,
     pub gateway_position: Option<Place>,
     /// It came late or by way of another desk.

@@ -240,6 +240,12 @@ impl Engine {
             }
             changes.extend((!is_no_change).then_some((id, withdraws)));
         }
+        // Its holder may have taken later words while the question stood open, and a call has one holder.
+        for (id, _) in changes.clone().into_iter().filter(|_| mark == Mark::Taken && take_over.is_some()) {
+            for other in self.words_marked_alike(id)? {
+                changes.extend((!changes.contains(&(other, false))).then_some((other, false)));
+            }
+        }
         // A caller's later words were with whoever had the call, taken or not, so they go back with it.
         for (id, _) in changes.clone().into_iter().filter(|&(_, withdraws)| mark == Mark::New && !withdraws) {
             for later in self.store.untaken_beside(id)? {
@@ -252,7 +258,29 @@ impl Engine {
     /// Opening a call again replaces whoever closed it, but not one who has taken it since.
     pub(super) fn set_handled(&mut self, id: i64, is_handled: bool) -> Result<(), Problem> {
         let reopens = !is_handled && self.received_call(id)?.stage == Stage::Closed;
-        self.mark_calls(&[id], if is_handled { Mark::Closed } else { Mark::New }, reopens.then_some(i64::MAX))
+        let words = if reopens { self.words_marked_alike(id)? } else { vec![id] };
+        self.mark_calls(
+            &words,
+            if is_handled { Mark::Closed } else { Mark::New },
+            reopens.then_some(i64::MAX),
+        )
+    }
+
+    /// This word, and the others of its call that are closed as it is, or taken by the same dispatchers.
+    fn words_marked_alike(&mut self, id: i64) -> Result<Vec<i64>, Problem> {
+        let (Some(word), call) = (self.store.call_id(id)?, self.received_call(id)?) else {
+            return Ok(vec![id]);
+        };
+        let mut alike = Vec::new();
+        for (line, other) in self.store.words_beside(id)? {
+            let Call { stage, by, .. } = self.received_call(line)?;
+            let is_alike =
+                stage == call.stage && (stage == Stage::Closed || stage == Stage::Taken && by == call.by);
+            if line == id || is_alike && self.resident()?.0.are_one_call([word, other])? {
+                alike.push(line);
+            }
+        }
+        Ok(alike)
     }
 
     fn received_call(&self, id: i64) -> Result<Call, Problem> {

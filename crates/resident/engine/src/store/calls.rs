@@ -92,7 +92,7 @@ impl Store {
                 let Some((id, _)) = self.line_of(call)? else { return Ok(()) };
                 revisions.take();
                 self.edit_call(id, |call| {
-                    (call.gateway, call.gateway_position) = self.gateway(gateway).unzip();
+                    (call.gateway, call.gateway_position) = self.whereabouts(gateway);
                     call.position = self.place(position);
                 })
             }
@@ -209,7 +209,7 @@ impl Store {
         let sql = "UPDATE message SET call_id = ?, written_at_ms = at_ms - ? WHERE id = ?";
         self.run(sql, (shown.call.0.cast_signed(), ms_of(shown.age), id))?;
         self.put_by_date(&caller, id)?;
-        let (gateway, gateway_position) = self.gateway(shown.gateway).unzip();
+        let (gateway, gateway_position) = self.whereabouts(shown.gateway);
         let call = Call {
             stage: Stage::Shown,
             is_follow_up: shown.follows.is_some(),
@@ -369,6 +369,12 @@ impl Store {
 
     fn place(&self, spot: Option<Spot>) -> Option<Place> {
         Some(places::of_spot(&self.plan.borrow().as_ref()?.region, spot?))
+    }
+
+    /// The plan doesn't have another county's gateways, so such a one goes by its county.
+    fn whereabouts(&self, node: NodeId) -> (Option<String>, Option<Place>) {
+        let county = |code| Some(self.plan.borrow().as_ref()?.region.county(code)?.name.clone());
+        node.county().map_or_else(|| self.gateway(node).unzip(), |code| (county(code), None))
     }
 
     pub(super) fn gateway(&self, node: NodeId) -> Option<(String, Place)> {

@@ -121,6 +121,13 @@ impl Store {
         self.rows(sql, [message], |row| row.get(0))
     }
 
+    /// Every word of this message's caller.
+    pub fn words_beside(&self, message: i64) -> rusqlite::Result<Vec<(i64, CallId)>> {
+        let sql = "SELECT id, call_id FROM message WHERE call_id IS NOT NULL AND state = 'received'
+            AND contact = (SELECT contact FROM message WHERE id = ?) ORDER BY id";
+        self.rows(sql, [message], |row| Ok((row.get(0)?, CallId(row.get::<_, i64>(1)?.cast_unsigned()))))
+    }
+
     /// `None` for an emergency text.
     pub fn call_id(&self, message: i64) -> rusqlite::Result<Option<CallId>> {
         let id: Option<Option<i64>> = self.value("SELECT call_id FROM message WHERE id = ?", [message])?;

@@ -1,6 +1,6 @@
 //! What a dispatcher has of a call that she gets from a gateway, and not from its caller.
 
-use harbor_engine::api::{Mark, Section, Stage};
+use harbor_engine::api::{Command, Mark, Section, Stage};
 
 use crate::county::*;
 
@@ -53,4 +53,57 @@ fn a_desk_with_several_dispatchers_is_named_by_its_gateway() {
     county.run_s(80);
     let others = [pat, dev].map(|who| county.shown(who, "help").unwrap().call.unwrap().elsewhere.unwrap());
     assert_eq!(others, ["hall", "Pat"]);
+}
+
+#[test]
+fn a_waiting_call_goes_to_whoever_takes_a_dark_dispatchers_place() {
+    for replaced in [0, 1] {
+        let (mut county, people @ [maria, pat, ana]) = crate::handovers::two_desks();
+        [maria, pat].into_iter().for_each(|who| county.stop(who));
+        county.call(ana, "help");
+        county.stop(ana);
+        county.run_s(2400);
+        let zoe = county.settle("Zoe", county.apps[people[replaced]].home);
+        county.list(zoe);
+        county.plan.region.desks.swap_remove(replaced);
+        county.plan.region.desks.reverse();
+        county.publish();
+        county.run_s(20);
+        county.start(zoe);
+        county.run_s(30);
+        assert_eq!(county.queue(zoe, Section::New), [["help"]]);
+    }
+}
+
+#[test]
+fn a_call_is_taken_over_with_the_words_that_its_holder_has_just_taken() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    let first = county.shown(dev, "help").unwrap();
+    county.call(ana, "more");
+    county.mark(maria, "more", Mark::Taken);
+    let seen = first.call.map(|call| call.marked_revision);
+    county.order(
+        dev,
+        Command::MarkCalls { messages: vec![first.id], mark: Mark::Taken, take_over: true, seen },
+    );
+    county.run_s(1);
+    assert_eq!(county.standing(maria, "more"), by(Stage::Taken, "Dev"));
+}
+
+#[test]
+fn a_call_is_opened_again_whole_and_stays_at_its_desk() {
+    let (mut county, [maria, pat, ana]) = crate::handovers::two_desks();
+    for call in [&["smoke"][..], &["help", "at the mill"]] {
+        call.iter().for_each(|words| _ = county.call(ana, words));
+        call.iter().for_each(|words| county.mark(maria, words, Mark::Closed));
+    }
+    let message = county.shown(maria, "help").unwrap().id;
+    county.order(maria, Command::SetHandled { message, is_handled: false });
+    county.sit(maria, 90);
+    assert_eq!(county.queue(maria, Section::New), [["help", "at the mill"]]);
+    assert_eq!(county.log(pat), []);
+    county.run_s(90);
+    assert_eq!(county.queue(pat, Section::New), [["help", "at the mill"]]);
 }

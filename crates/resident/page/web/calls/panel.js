@@ -6,7 +6,7 @@ import { copyButton, showConfirm } from "../dialogs/dialog.js";
 import { button, el, icon } from "../dom.js";
 import { t } from "../language.js";
 import { toast } from "../views/toast.js";
-import { ago, sentence, summary } from "../words.js";
+import { ago, nameOf, sentence, summary } from "../words.js";
 import { showPlotDialog } from "./plot.js";
 import { degrees, holders, leading, located, progress, standing, whereabouts } from "./words.js";
 
@@ -50,7 +50,8 @@ export function callerPanel(calls) {
  * @param {Answer} answer
  * @returns {Panel}
  */
-export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
+export function dispatcherPanel(conversation, answer) {
+  const { key, calls, open_emergencies } = conversation;
   const { isTaken, isMine, names, mood } = holders(calls);
   const [isDesk, call] = [Boolean(status().me?.is_desk), located(calls)];
   const heading = [isDesk ? standing(calls) : t("Open emergency"), ago(calls[0].written_at_ms)];
@@ -62,7 +63,7 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
     ...calls.map((each) => el("span", { dir: "auto" }, summary(each))),
   );
   const close = (/** @type {string} */ text, className = "") =>
-    answer(text, () => mark(calls, "closed", t("Closed")), className);
+    answer(text, () => mark(conversation, "closed", t("Closed")), className);
   const parts = [
     el(
       "div",
@@ -89,14 +90,14 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
   const buttons = !isTaken
     ? [
         close(t("Close the call")),
-        answer(t("Take the call"), () => mark(calls, "taken", t("The call is yours.")), "primary"),
+        answer(t("Take the call"), () => mark(conversation, "taken", t("The call is yours.")), "primary"),
       ]
     : !isMine
       ? [answer(t("Take over"), confirm)]
       : names.length > 1
         ? [answer(t("Keep it as mine"), takeOver, "primary")]
         : [
-            answer(t("Put back"), () => mark(calls, "new", t("The call is back in the queue."))),
+            answer(t("Put back"), () => mark(conversation, "new", t("The call is back in the queue."))),
             close(t("Close the call"), "primary"),
           ];
   return { mood, parts: [...parts, ...buttons] };
@@ -137,14 +138,15 @@ function warnings(messages, names) {
 }
 
 /**
- * @param {Message[]} calls
+ * @param {Conversation} conversation
  * @param {Mark} to
  * @param {string} outcome
  */
-async function mark(calls, to, outcome) {
+async function mark(conversation, to, outcome) {
+  const { key, calls } = conversation;
   const set = (/** @type {Mark} */ mark) =>
     ask("mark_calls", { messages: calls.map(({ id }) => id), mark, take_over: false, seen: null });
   await set(to);
   // Later words are their holder's from the click that marked them.
-  toast(outcome, () => set(holders(calls).isTaken ? "taken" : "new"));
+  toast(`${nameOf(conversation)}: ${outcome}`, () => set(holders(calls).isTaken ? "taken" : "new"), key);
 }

@@ -106,7 +106,11 @@ export function located(messages) {
 
 /** @param {Call} call */
 export function whereabouts({ position, gateway, gateway_position, is_unshared }) {
-  if (!gateway || !gateway_position) return position ? degrees(position) : "";
+  if (!gateway) return position ? degrees(position) : "";
+  if (!gateway_position)
+    return [t("In another county: {name}", { name: gateway }), position && degrees(position)]
+      .filter(Boolean)
+      .join(" · ");
   if (!position)
     return is_unshared ? t("Home: {home}", { home: gateway }) : t("Near {gateway}, no position", { gateway });
   const [east, north] = [position.east_km - gateway_position.east_km, position.north_km - gateway_position.north_km];

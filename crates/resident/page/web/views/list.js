@@ -11,7 +11,7 @@ import { Plot, refreshPlots, showPlotDialog } from "../calls/plot.js";
 import { onRoute, openChat, openKey } from "../route.js";
 import { PAGE_ROWS } from "../types.js";
 import { nameOf } from "../words.js";
-import { conversationRow, drawRow, foundRow, closedRow } from "./row.js";
+import { conversationRow, drawRow, foundRow, closedRows } from "./row.js";
 
 /** @import {Conversation} from "../types.js" */
 /** @import {Row} from "./row.js" */
@@ -99,7 +99,7 @@ async function browse(first) {
   }
   if (filter === "closed") {
     const found = await paged((skip) => ask("emergencies", { only_handled: true, skip }));
-    return [{ id: "closed", title: t("Closed calls"), rows: found.map(closedRow) }];
+    return [{ id: "closed", title: t("Closed calls"), rows: closedRows(found) }];
   }
   if (filter === "other") {
     const others = await rows((skip) => ask("conversations", { search: "", skip, without_emergencies: true }));
@@ -180,7 +180,7 @@ function draw(sections) {
     const parts = boxes.get(key) ?? {
       heading,
       list,
-      box: el("div", {}, el("div", { className: "section" }, heading, action), list),
+      box: el("div", { className: `rows-${id}` }, el("div", { className: "section" }, heading, action), list),
     };
     boxes.set(key, parts);
     setText(parts.heading, title);

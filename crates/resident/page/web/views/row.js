@@ -94,16 +94,35 @@ export function foundRow({ conversation, message }, words) {
 }
 
 /**
- * @param {Found} found
+ * One for each call, in the order in which they are given.
+ * @param {Found[]} closed
+ */
+export function closedRows(closed) {
+  const inOrder = closed.toSorted((a, b) => (a.message.place < b.message.place ? -1 : 1));
+  /** @type {Map<string, Found[]>} Each caller's latest call so far */
+  const latest = new Map();
+  const calls = inOrder.map((word) => {
+    const call = (word.message.call?.is_follow_up && latest.get(word.conversation.key)) || [];
+    latest.set(word.conversation.key, call);
+    call.push(word);
+    return call;
+  });
+  return [...new Set(closed.map((word) => calls[inOrder.indexOf(word)]))].map(closedRow);
+}
+
+/**
+ * @param {Found[]} words
  * @returns {Row}
  */
-export function closedRow(found) {
-  const { handled_at_ms, call } = found.message;
+function closedRow(words) {
+  const [found, { message: last }] = [words[0], words[words.length - 1]];
+  const { handled_at_ms, call } = last;
   const place = call?.by.length ? t("Closed by {name}", { name: call.by.join(", ") }) : "";
   return {
     ...foundRow(found, ""),
     time: handled_at_ms ? clock(handled_at_ms) : "",
     tag: "",
+    newest: words.length > 1 ? summary(last) : "",
     place,
     mark: { icon: "check", text: t("Closed") },
   };

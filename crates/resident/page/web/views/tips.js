@@ -10,6 +10,7 @@ import { openKey } from "../route.js";
 import { toast } from "./toast.js";
 
 const UNSENT_FILES = "unsent files";
+const WAS_DESK = "was a desk";
 
 let shown = "";
 let isUnopenedSeen = false;
@@ -31,15 +32,17 @@ export function showTips() {
   const mayNotify = notificationState() === "default" && !memo("declined notifications");
   isUnopenedSeen &&= status().has_unopened_mail;
   const hasUnopened = status().has_unopened_mail && !isUnopenedSeen;
-  const look = `${language} ${isMute} ${mayNotify} ${hasUnopened} ${unsentFiles()}`;
+  if (status().me?.is_desk) setMemo(WAS_DESK, "yes");
+  const isUnlisted = status().me?.is_desk === false && Boolean(memo(WAS_DESK));
+  const look = `${language} ${isUnlisted} ${isMute} ${mayNotify} ${hasUnopened} ${unsentFiles()}`;
   if (look === shown) return;
   shown = look;
   const decline = () => {
     setMemo("declined notifications", "yes");
     showTips();
   };
-  const dismiss = () => {
-    setMemo(UNSENT_FILES, "");
+  const dismiss = (/** @type {string} */ key) => () => {
+    setMemo(key, "");
     showTips();
   };
   const markSeen = () => {
@@ -53,13 +56,25 @@ export function showTips() {
   const allow = button(t("Turn on notifications"), () => Notification.requestPermission().then(showTips), "plain");
   fill(
     byId("tips"),
+    isUnlisted &&
+      el(
+        "div",
+        { className: "tip warning", role: "alert" },
+        icon("alert"),
+        el(
+          "p",
+          {},
+          t("This device is no longer listed as a dispatcher’s, and gets no calls. Ask the network’s operator."),
+        ),
+        tool("close", t("Close"), dismiss(WAS_DESK)),
+      ),
     unsentFiles() &&
       el(
         "div",
         { className: "tip warning", role: "status" },
         icon("file"),
         el("p", {}, unsentFiles()),
-        tool("close", t("Close"), dismiss),
+        tool("close", t("Close"), dismiss(UNSENT_FILES)),
       ),
     isMute &&
       el("div", { className: "tip warning" }, icon("bell"), button(t("Turn on the alarm sound"), showTips, "plain")),

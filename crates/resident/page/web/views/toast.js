@@ -2,18 +2,23 @@
 
 import { button, byId, el, fill } from "../dom.js";
 import { t } from "../language.js";
-import { topDialog } from "../route.js";
+import { onRoute, openKey, topDialog } from "../route.js";
 
 const LIFE_MS = 10_000;
 
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
+let subject = "";
+
+onRoute(() => subject && (openKey() ?? subject) !== subject && hideToast());
 
 /**
  * @param {string} text
  * @param {() => Promise<unknown>} [undo]
+ * @param {string} [about] A conversation. The toast ends when another is opened.
  */
-export function toast(text, undo) {
+export function toast(text, undo, about = "") {
+  subject = about;
   fill(byId("toast"), el("p", {}, text), undo && button(t("Undo"), () => undo().then(hideToast), "plain"));
   clearTimeout(timer);
   timer = setTimeout(hideToast, LIFE_MS);

@@ -69,6 +69,10 @@ impl<S: Storage> Client<S> {
         if !delivery.envelope.is_within_limits() {
             return Err(Discard::Malformed.into());
         }
+        // A dispatcher who is abroad is off shift. If she answered a call, no gateway there could move it on from her.
+        if self.away_at().is_some_and(NodeId::is_abroad) {
+            return Err(Discard::Unopened.into());
+        }
         let opened = self.open_call(&call.sealed)?;
         super::await_model(opened.text.words.packed())?;
         let (word, sent) = (name_of(opened.id), earlier_by(now, delivery.age));

@@ -11,7 +11,10 @@ use crate::{CallId, Error, Mark, Storage};
 impl<S: Storage> Client<S> {
     /// Takes a word, closes it, or with [`Mark::New`] puts it back. It replaces every mark that has been reported.
     pub fn mark(&mut self, now: Instant, word: CallId, mark: Mark) -> Result<(), Error> {
-        self.change_marks(now, word, |marks, me, unix_s| marks.set(me, mark, unix_s))
+        self.change_marks(now, word, |marks, me, unix_s| match (marks.mark(), mark) {
+            (Mark::Closed, Mark::New) => marks.reopen(me, unix_s),
+            _ => marks.set(me, mark, unix_s),
+        })
     }
 
     /// Takes back this dispatcher's own mark, and leaves any that others made unawares of it.
@@ -23,6 +26,12 @@ impl<S: Storage> Client<S> {
     pub fn take_if_unmarked(&mut self, now: Instant, word: CallId) -> Result<(), Error> {
         let is_unmarked = self.shown_word(name_of(word))?.is_some_and(|shown| shown.told.marks.is_empty());
         if self.is_dispatcher() && is_unmarked { self.mark(now, word, Mark::Taken) } else { Ok(()) }
+    }
+
+    /// Whether these are words of one call.
+    pub fn are_one_call(&self, words: [CallId; 2]) -> Result<bool, Error> {
+        let [one, other] = words.map(|word| self.call_for(name_of(word), None));
+        Ok(one? == other?)
     }
 
     fn change_marks(
