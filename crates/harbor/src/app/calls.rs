@@ -10,6 +10,9 @@ use super::send::{DEFAULT_TIMEOUT_S, DEMOTED, TIMED_OUT, read_text};
 use super::{Exit, print};
 use crate::output::complain;
 
+/// For whether the resident has come to other desks.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
 #[derive(clap::Args)]
 pub struct CallArgs {
     /// What has happened, and where, in up to 199 bytes [default: standard input]
@@ -68,6 +71,7 @@ pub(super) fn call(session: &mut Session, args: CallArgs) -> anyhow::Result<Exit
     let position = args.at.map(|Position { latitude, longitude }| Degrees { latitude, longitude });
     let command =
         Command::Call { label: Label::random(), words: read_text(args.words)?, with_name, position };
+    let mut network = desks_here(session);
     let mut message: Message = session.call(&command)?;
     if position.is_some() && message.call.as_ref().is_some_and(|call| call.position.is_none()) {
         complain("The plan can't place that position, so the call goes without it.");
@@ -75,8 +79,17 @@ pub(super) fn call(session: &mut Session, args: CallArgs) -> anyhow::Result<Exit
     let (deadline, mut seen) =
         (Instant::now() + Duration::from_secs(args.timeout_s.into()), message.revision);
     while outcome(&message, args.until) == Exit::TimedOut {
-        let changes = session.next_changes(Some(&message.contact), &mut seen, Some(deadline))?;
-        if changes.is_empty() {
+        let look_at = deadline.min(Instant::now() + LOOK_EVERY);
+        let changes = session.next_changes(Some(&message.contact), &mut seen, Some(look_at))?;
+        let here = desks_here(session);
+        if here != network
+            && let Some(copy) = copy_in(session, [&here, &network], &message)
+        {
+            super::follow_call(session, &here);
+            (seen, message, network) = (copy.revision, copy, here);
+            continue;
+        }
+        if changes.is_empty() && look_at == deadline {
             complain(TIMED_OUT);
             break;
         }
@@ -87,6 +100,31 @@ pub(super) fn call(session: &mut Session, args: CallArgs) -> anyhow::Result<Exit
     }
     print([&message])?;
     Ok(outcome(&message, args.until))
+}
+
+fn desks_here(session: &Session) -> String {
+    session
+        .own_status()
+        .visits
+        .iter()
+        .find(|it| it.takes_calls)
+        .map(|it| it.network.clone())
+        .unwrap_or_default()
+}
+
+/// The app makes a waiting call again where the resident arrives. The session is left in the network that it was in.
+fn copy_in(session: &mut Session, [here, before]: [&str; 2], call: &Message) -> Option<Message> {
+    session.enter(here);
+    let lines =
+        session.call::<Vec<Message>>(&Command::Messages { contact: call.contact.clone(), before: None });
+    session.enter(before);
+    let has_words = |it: &Message| {
+        it.text.as_ref().zip(call.text.as_ref()).is_some_and(|(all, ours)| all.starts_with(ours))
+    };
+    lines
+        .unwrap_or_default()
+        .into_iter()
+        .rfind(|it| it.call.is_some() && it.at_ms >= call.at_ms && has_words(it))
 }
 
 fn outcome(message: &Message, goal: Goal) -> Exit {

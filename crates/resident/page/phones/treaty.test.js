@@ -86,6 +86,15 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await county.script("ben", "send", "--to", key, "Welcome home");
   await ana.openChat("Ben");
   await ana.sees("Welcome home");
+
+  await ana.press("Back to conversations");
+  county.walkTo("nowhere");
+  await ana.isTold(/offline/);
+  await ana.call("The road is under water");
+  await ana.sees("The road is under water");
+  county.walkTo("ford");
+  await ana.isTold(/You are visiting/);
+  await ana.sees("The road is under water");
 });
 
 test("a dispatcher's page at a host sounds its alarm until she is back in her county", async (context) => {

@@ -9,7 +9,7 @@ import { openChat, openKey, topDialog } from "./route.js";
 import { handOver } from "./unstored.js";
 
 /** @import {Call} from "./call-link.js" */
-/** @import {Detour, Status, Visit} from "./types.js" */
+/** @import {Detour, Message, Status, Visit} from "./types.js" */
 
 /** Someone on the move may be far from a position that is older. */
 const OLDEST_POSITION_MS = 600_000;
@@ -21,6 +21,8 @@ const banner = el("section", { id: "visit", hidden: true, role: "status" });
 let [shown, metHost, toldNews, toldAlarms] = ["", "", 0, 0];
 /** Until the network on screen has been in reach, or was chosen, the page opens on whichever is. */
 let isSettled = false;
+/** @type {string | undefined} The network whose desks took calls at the last look. */
+let lastDesks;
 
 /** Each network that the resident has an identity in. Their own has no key. */
 function networks() {
@@ -124,6 +126,26 @@ export async function latestCall(network) {
 }
 
 /**
+ * The app adds its age to the words of an old call.
+ * @param {Message} later
+ * @param {Message} call
+ */
+function isCopy(later, { text, at_ms }) {
+  return (later.text === text || later.text?.startsWith(`${text} (`)) && later.at_ms > at_ms - SAME_CALL_MS;
+}
+
+/** The app makes a waiting call again where the resident arrives. If that call is on screen, its copy takes its place. */
+async function followBroughtCall() {
+  const [before, { network }] = [lastDesks, desksHere()];
+  lastDesks = network;
+  if (before !== viewed || network === viewed) return;
+  const call = (await latestCall(viewed)).findLast(({ contact }) => contact === openKey());
+  if (!call || !(await latestCall(network)).some((it) => isCopy(it, call))) return;
+  await enter(network);
+  openChat(call.contact);
+}
+
+/**
  * Those that wait for any network, whichever is on screen, and have not been sent this way.
  * @param {Detour} way
  * @returns {Promise<Call[]>} They have no name, as that was given only for the desks that they were written to
@@ -139,7 +161,7 @@ async function waitingCalls(way) {
   // A call that has been copied may wait in two networks.
   const waiting = stranded
     .filter((call) => stranded.find(({ text }) => text === call.text) === call)
-    .filter((call) => !sent.some((it) => it.text === call.text && it.at_ms > call.at_ms - SAME_CALL_MS));
+    .filter((call) => !sent.some((it) => isCopy(it, call)));
   return waiting.map(({ label, written_at_ms, text, call }) => ({
     label,
     words: text ?? "",
@@ -160,6 +182,7 @@ export function alarmsElsewhere() {
 }
 
 export const refreshVisits = coalesced(async () => {
+  await followBroughtCall();
   const [way, others] = [otherWay(), networks().filter((it) => it.network !== viewed)];
   const { detour } = ownStatus();
   // A phone's engine can store a visit only when it is asked to.

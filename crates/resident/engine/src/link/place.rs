@@ -1,6 +1,7 @@
 //! Where the resident is, and which other visits still matter to them. Both outlast a lost link and a restart.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::App;
 use crate::Now;
@@ -19,6 +20,7 @@ pub(crate) struct Plea {
     pub words: String,
     pub with_name: bool,
     pub position: Option<Degrees>,
+    pub age: Duration,
 }
 
 #[derive(Default)]

@@ -12,7 +12,7 @@ use harbor_bundle::app::GatewayClock;
 use harbor_engine::api::{Base64, Command, GuestCommand, Input, Label, Message, Problem, Status};
 use harbor_engine::link::{Action, Device, Lodging, Socket, SocketEvent};
 use harbor_engine::{Database, Engine, Now};
-use harbor_region::{Alerter, Desk, Division, NodeId, OperatorKey, Plan, Survey};
+use harbor_region::{Alerter, Desk, Division, NodeId, OperatorKey, Plan, Position, Survey};
 use harbor_stack::{self as stack, AppConnection, Atlas, Config, Output, Stack};
 use harbor_store::MemoryDisk;
 use serde::de::DeserializeOwned;
@@ -80,7 +80,10 @@ impl Coast {
         let mut coast =
             Self { now: Instant::ZERO, division, nodes: Vec::new(), people: Vec::new(), last_number: 0 };
         for county in [BAY, HILL, MOOR] {
-            coast.sign(county, |plan| plan.region.nodes[0].site.apps = address(county).parse().ok());
+            coast.sign(county, |plan| {
+                plan.region.nodes[0].site.apps = address(county).parse().ok();
+                plan.region.origin = Some(Position { latitude: 44.3, longitude: -68.0 });
+            });
         }
         for county in [BAY, HILL] {
             coast.settle(county);

@@ -5,7 +5,7 @@ mod coast;
 mod random;
 
 use harbor_engine::api::{
-    Alert, AlertDraft, AlertState, Command, Content, Detour, Label, Message, Placed, Wording,
+    Alert, AlertDraft, AlertState, Command, Content, Degrees, Detour, Label, Message, Placed, Wording,
 };
 use harbor_region::Role;
 
@@ -92,6 +92,38 @@ fn a_call_that_was_made_on_the_road_goes_to_the_desks_where_she_arrives() {
         coast.go(ana, Some(HILL));
         assert_eq!(coast.texts(HILL, "").is_empty(), to == BAY);
     }
+}
+
+#[test]
+fn an_old_call_from_the_road_keeps_its_position_and_says_its_age() {
+    let (mut coast, ana) = Coast::new();
+    let position = Some(Degrees { latitude: 44.31, longitude: -68.01 });
+    coast.ask::<Message>(
+        ana,
+        "",
+        Command::Call { label: Label::random(), words: "Trapped".into(), with_name: false, position },
+    );
+    coast.run_s(900);
+    coast.go(ana, Some(HILL));
+    let shown = coast.ask::<Vec<Message>>(HILL, "", Command::Changes { contact: None, after: 0 }).remove(0);
+    assert_eq!(shown.text.unwrap(), "Trapped (written 15 min ago)");
+    assert!(shown.call.unwrap().position.is_some());
+}
+
+/// As release 0.5.0 left one that was made while the link was down.
+#[test]
+fn a_call_that_waits_for_her_own_desks_at_a_start_is_made_at_her_host_too() {
+    let (mut coast, ana) = Coast::new();
+    coast.go(ana, Some(HILL));
+    coast.go(ana, None);
+    coast.ask::<Message>(
+        ana,
+        "",
+        Command::Call { label: Label::random(), words: "Trapped".into(), with_name: false, position: None },
+    );
+    coast.restart(ana);
+    coast.go(ana, Some(HILL));
+    assert_eq!(coast.texts(HILL, ""), ["Trapped"]);
 }
 
 #[test]

@@ -7,8 +7,10 @@ use crate::engine::sending::pack;
 use crate::link::Plea;
 use crate::{Engine, Now, party};
 
-/// Someone on the move may be far from a position that is older.
-const POSITION_LIFE: Duration = Duration::from_secs(600);
+/// A call that is made again is dated anew, so one that is older says when it was written.
+const FRESH: Duration = Duration::from_secs(600);
+/// What follows the words then.
+const AGE_MARK: &str = " (written ";
 
 impl Engine {
     /// For words in the conversation of calls, and for a failed call that is sent again. Neither names a network.
@@ -17,7 +19,13 @@ impl Engine {
             Command::Send { contact, label, content: Content::Text(words) | Content::Emergency(words) }
                 if self.find(contact).ok()?.key == party::DISPATCH =>
             {
-                Some(Plea { label: *label, words: words.clone(), with_name: true, position: None })
+                Some(Plea {
+                    label: *label,
+                    words: words.clone(),
+                    with_name: true,
+                    position: None,
+                    age: Duration::ZERO,
+                })
             }
             Command::SendAgain { message } => {
                 let has_failed =
@@ -37,12 +45,12 @@ impl Engine {
 
     fn plea_of(&self, message: Message) -> Option<Plea> {
         let call = message.call.filter(|_| message.contact == hex::encode(party::DISPATCH.0))?;
-        let is_recent = self.store.time_since(message.written_at_ms) < POSITION_LIFE;
         Some(Plea {
             label: self.store.label_of(message.id).ok()??,
             words: message.text?,
             with_name: call.name.is_some(),
-            position: call.position.and_then(|place| place.degrees).filter(|_| is_recent),
+            position: call.position.and_then(|place| place.degrees),
+            age: self.store.time_since(message.written_at_ms),
         })
     }
 
@@ -51,10 +59,16 @@ impl Engine {
         if self.store.message_labelled(plea.label)?.is_some() {
             return self.call_for(plea).map(drop).ok_or_else(|| Problem::invalid("that label is in use"));
         }
-        let words = pack(&Content::Emergency(plea.words.clone()), false)?;
+        let pack = |words| pack(&Content::Emergency(words), false);
+        let dated = || pack(format!("{}{AGE_MARK}{} min ago)", plea.words, plea.age.as_secs() / 60));
+        let (words, position) = match (plea.age >= FRESH).then(dated) {
+            Some(Ok(words)) => (words, plea.position),
+            // With no room for its age, a desk would take the position for the present one.
+            Some(Err(_)) => (pack(plea.words.clone())?, None),
+            None => (pack(plea.words.clone())?, plea.position),
+        };
         self.store.set_for_emergency(true);
-        let outcome =
-            self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, plea.position));
+        let outcome = self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, position));
         self.store.set_for_emergency(false);
         outcome
     }
@@ -83,7 +97,10 @@ impl Engine {
     /// It has no words if it has been erased.
     pub(crate) fn call_for(&self, plea: &Plea) -> Option<Message> {
         let message = self.store.message_labelled(plea.label).ok()?;
-        message.filter(|it| it.text.as_ref().is_none_or(|words| *words == plea.words))
+        let is_same = |words: &String| {
+            words.strip_prefix(&plea.words).is_some_and(|rest| rest.is_empty() || rest.starts_with(AGE_MARK))
+        };
+        message.filter(|it| it.text.as_ref().is_none_or(is_same))
     }
 
     pub(crate) fn has_open_call(&self) -> bool {

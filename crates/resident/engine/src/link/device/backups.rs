@@ -37,7 +37,7 @@ impl Device {
         self.place = Place::load(&mut self.home, now);
         self.place.networks().iter().for_each(|network| self.reopen(now, network));
         self.follow_host(now);
-        self.last_desks = self.desks().to_owned();
+        self.bring_waiting_calls(now);
     }
 
     /// A driver that must be asked for a new store unpacks a visit only when the resident next takes it.

@@ -29,7 +29,6 @@ impl Device {
         }
         self.attached = attached;
         if self.desks() != self.last_desks {
-            self.last_desks = self.desks().to_owned();
             self.bring_waiting_calls(now);
         }
         self.end_calls_left_behind(now);
@@ -43,12 +42,13 @@ impl Device {
     }
 
     /// A call that was made on the way here waits for desks that the resident has left behind.
-    fn bring_waiting_calls(&mut self, now: Now) {
+    pub(super) fn bring_waiting_calls(&mut self, now: Now) {
         let hosts = self.guests.values().map(|guest| &guest.app).filter(|app| self.home.has_treaty_with(app));
         let pleas = Vec::from_iter(hosts.chain([&self.home]).flat_map(|app| app.engine.waiting_pleas()));
         let here = self.desks().to_owned();
         // It still waits where it was made, and the page offers it from there.
         pleas.iter().for_each(|plea| _ = self.take_plea(now, &here, plea));
+        self.last_desks = here;
     }
 
     /// Once a desk here shows a call, a county that the resident has left must not get it as a new one on their return.
