@@ -77,6 +77,11 @@ impl Source {
         self.references.ends_with(&[self.name; 2])
     }
 
+    /// Whether this file, in whatever thread, replaces the one that `other` stands for.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.references.contains(&other.name) && self.sent_s >= other.sent_s && self.outdates(other)
+    }
+
     /// Whether `other` stands for nothing but an earlier file. A reference counts before a date, which may be wrong.
     pub(crate) fn outdates(&self, other: &Self) -> bool {
         let refers = |from: &Self, to: &Self| from.name != to.name && from.references.contains(&to.name);

@@ -101,7 +101,8 @@ impl Engine {
                 None => shown.push(alert),
             }
         }
-        self.describe_alerts(shown.into_iter())
+        let stands = |alert: &&KnownAlert| !(is_reader && shown.iter().any(|it| it.has_overtaken(alert)));
+        self.describe_alerts(shown.iter().filter(stands).cloned())
     }
 
     pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {

@@ -312,3 +312,30 @@ fn an_alert_that_was_read_as_the_end_of_a_warning_is_news_where_it_has_moved() {
     ana.attach(WALL);
     assert_eq!(ana.news(), [(AlertState::Current, "Leave the north")]);
 }
+
+/// Dev has heard nothing of the incident, and Maria's app does not run again.
+#[test]
+fn a_file_that_begins_its_own_thread_across_a_cut_yields_to_one_that_replaces_it() {
+    for (kind, blocks) in [("Update", &[("Leave now", COAST)][..]), ("Cancel", &[])] {
+        let [mut maria, mut dev, mut ana] = office();
+        assert!(issue(&mut maria, ("Alert", 1), 0, &[("Flood", COAST)]));
+        assert!(issue(&mut maria, (kind, 2), 1, blocks));
+        assert!(issue(&mut dev, ("Alert", 1), 0, &[("Flood", COAST)]));
+        hear(&mut ana, &maria.issued());
+        hear(&mut ana, &dev.issued());
+        assert_eq!(warnings(&ana), blocks.iter().map(|it| it.0).collect());
+    }
+}
+
+#[test]
+#[should_panic = "the south is warned again"]
+fn known_issue_a_colleague_hears_nothing_of_a_cancel_that_only_narrows_an_alert() {
+    let mut apps = office();
+    assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
+    assert!(issue(&mut apps[0], ("Cancel", 3), 1, &[("Clear", SOUTH)]));
+    spread(&mut apps);
+    let [_, dev, ana] = &mut apps;
+    issue(dev, ("Update", 2), 1, &[("Leave now", COAST)]);
+    hear(ana, &dev.issued());
+    assert!(warnings(ana).is_empty(), "the south is warned again");
+}

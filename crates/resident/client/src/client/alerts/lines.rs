@@ -1,13 +1,30 @@
 //! Which version of an alert holds, when several alerters have signed one.
 
-use harbor_alert::{Line, Signed};
+use harbor_alert::{Line, Signed, Source};
 use harbor_bundle::Instant;
 
-use super::{KnownAlert, Note};
+use super::{AlertStanding, KnownAlert, Note};
 use crate::Storage;
 use crate::client::Client;
 
 impl KnownAlert {
+    /// An alerter who is cut off may begin a line with a file that a colleague's has replaced. That colleague's app ends
+    /// it when it next runs, and a reader who has the later word does not wait for that.
+    pub fn has_overtaken(&self, other: &Self) -> bool {
+        let is_test = |it: &Self| it.last_warning.as_ref().map(|warning| warning.is_test);
+        let sources = || self.signed.alert().extras.source.zip(other.signed.alert().extras.source);
+        // A Cancel with another area may leave a part.
+        let is_whole = |new: &Source, old: &Source| {
+            new.texts.is_some()
+                || [(None, None), (old.shapes, old.places)].contains(&(new.shapes, new.places))
+        };
+        self.is_here
+            && self.standing != AlertStanding::Withdrawn
+            && other.standing.is_in_force()
+            && is_test(self) == is_test(other)
+            && sources().is_some_and(|(new, old)| new.replaces(&old) && is_whole(&new, &old))
+    }
+
     /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.
     pub fn is_twin_of(&self, other: &Self) -> bool {
         let file = |it: &Self| it.signed.alert().extras.source.map(|it| (it.name, it.sent_s));
