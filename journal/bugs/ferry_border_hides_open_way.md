@@ -14,4 +14,4 @@
 
 **Cost.** One more copy of mail that waits over a minute for a window, which may take the air unless it is a file.
 
-**What is left.** The way round is tried once. Three older tests modelled a county that drops mail by a shut window, which it now goes round. Their links into that county have windows too, so that they still test the origin's repair.
+**What is left.** The way round is tried once, as soon as one opens. Three older tests modelled a county that drops mail by a shut window, which it now goes round. Their links into that county have windows too, so that they still test the origin's repair.

@@ -18,6 +18,9 @@ pub struct Stats {
     /// Another machine has proved to have this node's key in the last hour.
     #[serde(default)]
     pub has_rival: bool,
+    /// How long ago a frame last came from each other county that has been heard, by its name.
+    #[serde(default)]
+    pub counties_silent_s: BTreeMap<String, u64>,
 }
 
 /// The bytes of one frame, by purpose.

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 const VERSION: u8 = 4;
+/// This, a count and that many silences come before a record that has any.
+const WITH_SILENCES: u8 = 5;
+const MOST_SILENCES: usize = 4;
 const FIXED_BYTES: usize = 14;
 /// With the hindrance and the links. Only the exact counts come after these.
 const BRIEF_BYTES: usize = FIXED_BYTES + 9;
@@ -41,6 +44,8 @@ pub struct Record {
     pub links_down: u64,
     /// The bundles that wait for other counties, the most first, each after its row's place in the plan. The rest are zeros.
     pub backlogs: [(u8, u32); MOST_BACKLOGS],
+    /// The rows of counties that its radios have heard, each with how many seconds ago that was.
+    pub silences: [Option<(u8, u32)>; MOST_SILENCES],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,12 +97,26 @@ impl Record {
         std::array::from_fn(|place| all.get(place).copied().unwrap_or_default())
     }
 
+    pub fn silences(mut all: impl Iterator<Item = (usize, u64)>) -> [Option<(u8, u32)>; MOST_SILENCES] {
+        std::array::from_fn(|_| all.next().map(|(row, ago_s)| (row as u8, grow(shrink(ago_s)) as u32)))
+    }
+
     /// By the link's place among this node's. `None` past those that a record tells of.
     pub fn is_link_down(&self, place: usize) -> Option<bool> {
         Some(self.links_down.checked_shr(place.try_into().ok()?)? & 1 == 1)
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        let rest = self.encode_rest();
+        let room = (LARGEST_BYTES - brief(&rest).len()).saturating_sub(2) / 2;
+        let told = self.silences.iter().flatten().take(room).map(|&(row, ago_s)| [row, shrink(ago_s.into())]);
+        match Vec::from_iter(told) {
+            told if told.is_empty() => rest,
+            told => [&[WITH_SILENCES, told.len() as u8], told.as_flattened(), brief(&rest)].concat(),
+        }
+    }
+
+    fn encode_rest(&self) -> Vec<u8> {
         let [major, minor, patch] = self.release.map(u16::from);
         let release = (major.min(15) << 12 | minor.min(63) << 6 | patch.min(63)).to_be_bytes();
         let plan = self.plan.to_be_bytes();
@@ -144,6 +163,10 @@ impl Record {
 
     /// `None` for another version's, which nodes pass on all the same.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (silences, bytes) = match bytes {
+            [WITH_SILENCES, count, rest @ ..] => rest.split_at_checked(2 * usize::from(*count))?,
+            _ => (&[][..], bytes),
+        };
         let &[
             VERSION,
             r0,
@@ -185,6 +208,9 @@ impl Record {
             disk_percent: disk & !HAS_BACKLOGS,
             backlogs: Self::largest_backlogs(
                 told.as_chunks().0.iter().map(|&[row, count]| (row.into(), grow(count))),
+            ),
+            silences: Self::silences(
+                silences.as_chunks().0.iter().map(|&[row, ago]| (row.into(), grow(ago))),
             ),
             battery: (percent <= 100).then_some(Battery { percent, is_draining: battery & DRAINING != 0 }),
             uptime: Duration::from_secs(60 * grow(uptime)),
@@ -255,6 +281,7 @@ mod tests {
     #[test]
     fn version_4_keeps_its_bytes_and_counts_stay_within_4_percent() {
         let record = Record {
+            silences: Default::default(),
             release: [0, 2, 1],
             plan: 0x6789_ABCD,
             troubles: Trouble::Modem.bit(),

@@ -38,6 +38,13 @@ pub(crate) fn record(status: &Status, machine: Machine, plan: &Plan, uptime: Dur
         backlogs: Record::largest_backlogs(
             status.borders.iter().filter_map(|it| Some((row(it.county)?, it.waiting))),
         ),
+        silences: Record::silences(
+            plan.region
+                .counties()
+                .iter()
+                .enumerate()
+                .filter_map(|(row, county)| Some((row, *status.radio.counties_silent_s.get(&county.name)?))),
+        ),
         links_down: Record::link_bits(status.links.iter().map(|link| !link.up)),
     }
 }

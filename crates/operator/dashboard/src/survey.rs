@@ -138,6 +138,11 @@ impl<'a> Survey<'a> {
             told(self.count(State::Old), "node", "known only by old news"),
             told(self.count(State::Late), "node", "late"),
             told(self.count(State::BetweenWindows), "node", "between windows"),
+            told(
+                self.borders.iter().filter(|it| it.is_silent()).count() as u64,
+                "border",
+                "not heard lately",
+            ),
         ];
         let all = Vec::from_iter(troubles.into_iter().chain(remarks).flatten()).join(", ");
         match self.mood() {

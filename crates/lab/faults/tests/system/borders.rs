@@ -232,10 +232,10 @@ fn county_between() -> Story {
 
 #[test]
 fn mail_and_its_receipts_go_round_a_county_that_takes_them_and_passes_nothing_on() {
-    for (class, end_s) in [(Class::Emergency, HOUR_S), (Class::Normal, 3 * HOUR_S)] {
+    for (class, repairs) in [(Class::Emergency, 2), (Class::Normal, 1)] {
         let mut story = county_between();
         story.send_as(class, 1000, [ANN, BOB], 60);
-        assert!(count(&story.play(end_s, &SETTLED), "repairs_by_radio") >= 2);
+        assert!(count(&story.play(HOUR_S, &SETTLED), "repairs_by_radio") >= repairs);
     }
 }
 
@@ -274,8 +274,7 @@ fn an_evacuees_notes_and_her_mail_go_round_a_county_that_passes_nothing_on() {
 
 /// The other way takes at most ten minutes.
 #[test]
-#[should_panic(expected = "the text waits for a repair")]
-fn known_issue_a_text_soon_goes_round_a_county_that_passes_nothing_on() {
+fn a_text_soon_goes_round_a_county_that_passes_nothing_on() {
     let mut story = county_between();
     story.send(1000, [ANN, BOB], 60);
     let wait_s = crate::fairness::shown_s(&story.play(3 * HOUR_S, &SETTLED), ANN) - 1000;

@@ -35,6 +35,14 @@ fn mail_goes_round_by_a_third_county_while_a_borders_ferry_is_away() {
 }
 
 #[test]
+fn mail_at_a_closed_window_goes_round_once_that_way_opens() {
+    let mut story = ring();
+    story.outage(2, [10, 600]);
+    write_all(&mut story, 100);
+    story.settles_by(700);
+}
+
+#[test]
 fn mail_whose_way_round_is_cut_too_takes_the_first_ferry() {
     let mut story = ring();
     story.sever(1);

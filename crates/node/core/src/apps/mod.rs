@@ -35,6 +35,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::AppConnection;
+use crate::border::by_way_of_home;
 use crate::context::Context;
 use crate::custody::Custody;
 use crate::whereabouts::{Whereabouts, addressing};
@@ -169,15 +170,19 @@ impl Apps {
             (ToNode::Tag(tag), Some(sender)) => cx.directory.set_tag(sender, Some(tag)),
             (ToNode::AskBacklog, Some(_)) => self.tell_backlog(app),
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
-            (ToNode::AskWay(to), Some(_)) => {
-                let outlook = addressing::outlook(cx, to);
+            (ToNode::AskWay(to), Some(sender)) => {
+                let outlook = match by_way_of_home(cx, sender, to.home) {
+                    Some(home) => cx.routes.outlook(cx.now, home),
+                    None => addressing::outlook(cx, to),
+                };
                 self.tell(app, ToApp::Way { to, outlook });
             }
             (ToNode::AskOutlook(node), Some(_)) if node == cx.me && cx.custody.store_stats().failing => {
                 self.tell(app, ToApp::Failing)
             }
-            (ToNode::AskOutlook(to_home), Some(_)) => {
-                let outlook = cx.routes.outlook(cx.now, to_home);
+            (ToNode::AskOutlook(to_home), Some(sender)) => {
+                let target = by_way_of_home(cx, sender, to_home).unwrap_or(to_home);
+                let outlook = cx.routes.outlook(cx.now, target);
                 self.tell(app, ToApp::Outlook { to_home, outlook });
             }
         }

@@ -53,13 +53,16 @@ impl Doubts {
     }
 
     /// Sends a resident's receipt round such a county, once it has left the usual way. So a false trail diverts nothing.
-    /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg.
+    /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg. So does
+    /// an origin with a text's first repair, as the second is hours away.
     pub fn send_again<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
         (entry.course.target.is_abroad() && entry.trail.dead_ends[0].is_none()).then_some(())?;
         let journey = journey(cx, key, entry);
         let exit = match entry.role {
             Role::OwnReceipt => self.way_round(cx, journey)?,
-            _ if is_sent_on_to_evacuee(cx, entry) => way_round_by_lot(cx, journey)?,
+            _ if is_first_repair_of_text(entry) || is_sent_on_to_evacuee(cx, entry) => {
+                way_round_by_lot(cx, journey)?
+            }
             _ => return None,
         };
         let Trail { crossings, brought_by, .. } = entry.trail;
@@ -73,6 +76,12 @@ impl Doubts {
         let between = (!self.0.is_empty()).then(|| cx.routes.counties_between(cx.now, journey))?;
         cx.routes.exit_without(cx.now, journey, between.into_iter().find(|it| self.0.contains_key(it))?)
     }
+}
+
+fn is_first_repair_of_text(entry: &Entry) -> bool {
+    (entry.role, entry.tries) == (Role::OwnMessage, 1)
+        && !entry.marks.is_emergency()
+        && entry.lane != Lane::Bulk
 }
 
 fn is_sent_on_to_evacuee<D>(cx: &mut Context<D>, entry: &Entry) -> bool {

@@ -26,7 +26,7 @@ pub use bypass::{Doubts, bypass, way_round_by_lot};
 pub use repeats::Repeats;
 pub use shares::{NOTE_BYTE, Shares};
 pub use surplus::Surplus;
-pub use ways::{Ways, send_spare_abroad, turn_to_heir};
+pub use ways::{Ways, by_way_of_home, send_spare_abroad, turn_to_heir};
 
 /// What one node knows of a border.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::windows::Windows;
 use crate::context::Context;
-use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage};
 use crate::transit::journey;
 use crate::whereabouts::crosses_borders;
 
@@ -112,6 +112,11 @@ impl Ways {
         Course::to(heir.unwrap_or(home), Stage::Open)
     }
 
+    /// Whether a bundle rests because its trail rules out every way.
+    pub fn is_lost(&self, key: Key, entry: &Entry) -> bool {
+        self.lost.contains_key(&(key, entry.fingerprint))
+    }
+
     /// After a change of routes. When the fiber is back, the mail that waits here counts on it again.
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.windows.review(cx);
@@ -149,10 +154,16 @@ impl Ways {
 
 /// An evacuee's own county may have a treaty that her host lacks. Her mail for that county goes by way of her home, as its
 /// mail for her does.
+pub fn by_way_of_home<D>(cx: &mut Context<D>, sender: Sender, target: NodeId) -> Option<NodeId> {
+    let home = cx.directory.get(sender)?.home;
+    (cx.routes.is_beyond_treaties(target) && home.is_abroad() && cx.routes.has_route(cx.now, home))
+        .then_some(home)
+}
+
 fn senders_home<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, course: Course) -> Option<NodeId> {
-    let is_unknown = [course.target, entry.to.home].iter().all(|&node| cx.routes.is_beyond_treaties(node));
-    let sender = (entry.is_own() && is_unknown).then(|| cx.custody.read(key).ok()?.sender)??;
-    Some(cx.directory.get(sender)?.home).filter(|&home| home.is_abroad() && cx.routes.has_route(cx.now, home))
+    (entry.is_own() && cx.routes.is_beyond_treaties(course.target)).then_some(())?;
+    let sender = cx.custody.read(key).ok()?.sender?;
+    by_way_of_home(cx, sender, entry.to.home)
 }
 
 /// For a bundle that goes to an heir, as this target has no route.

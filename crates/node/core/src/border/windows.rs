@@ -20,9 +20,17 @@ use crate::transit::journey;
 const LEAST_WAIT: Duration = Duration::from_secs(60);
 const AGE_PARTS: u32 = 8;
 
-/// The bundles that have been looked at. One that is on its way round has the trail with which it then waits.
+/// The bundles that have been looked at.
 #[derive(Default)]
-pub struct Windows(FxHashMap<(Key, Fingerprint), Option<Trail>>);
+pub struct Windows(FxHashMap<(Key, Fingerprint), Round>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Round {
+    NoneOpen,
+    /// With the trail that it had, for the copy that stays.
+    Going(Trail),
+    Gone,
+}
 
 impl Windows {
     /// The exit to take now, for a bundle that would take this one.
@@ -30,17 +38,18 @@ impl Windows {
         if !self.is_untried(cx, key, entry, exit) {
             return exit;
         }
-        try_refuge(cx, key, entry);
+        if !self.0.contains_key(&(key, entry.fingerprint)) {
+            try_refuge(cx, key, entry);
+        }
         let round = way_round(cx, journey(cx, key, entry), exit.trail);
-        self.0.insert((key, entry.fingerprint), round.map(|_| exit.trail));
+        self.0.insert((key, entry.fingerprint), round.map_or(Round::NoneOpen, |_| Round::Going(exit.trail)));
         round.unwrap_or(exit)
     }
 
     /// For a bundle that has been handed over. True if it has only gone round, and stays.
     pub fn keeps<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, hop: Option<Hop>) -> bool {
-        let Some(trail) = self.0.get_mut(&(key, entry.fingerprint)).and_then(Option::take) else {
-            return false;
-        };
+        let Some(&Round::Going(trail)) = self.0.get(&(key, entry.fingerprint)) else { return false };
+        self.0.insert((key, entry.fingerprint), Round::Gone);
         let graph = cx.routes.graph();
         let guest = hop.and_then(|hop| graph.plan().region.guest(graph.contact(hop).peer));
         if guest.is_some_and(|guest| guest.name.county() == entry.course.target.county()) {
@@ -64,6 +73,8 @@ impl Windows {
                 .routes
                 .exit(cx.now, journey, entry.trail)
                 .is_some_and(|it| self.is_untried(cx, key, &entry, it))
+                && (!self.0.contains_key(&(key, entry.fingerprint))
+                    || way_round(cx, journey, entry.trail).is_some())
             {
                 cx.custody.requeue(key);
             }
@@ -85,7 +96,7 @@ impl Windows {
         let is_this_or_idle = |(other, it): (Key, Entry)| other == key || matches!(it.place, Place::Kept(_));
         cx.routes.awaits_window(exit.step)
             && exit.step.wait > LEAST_WAIT.max(entry.age(cx.custody.clock.second(cx.now)) / AGE_PARTS)
-            && !self.0.contains_key(&(key, entry.fingerprint))
+            && self.0.get(&(key, entry.fingerprint)).is_none_or(|&round| round == Round::NoneOpen)
             && cx.custody.index.with_fingerprint(entry.fingerprint).all(is_this_or_idle)
     }
 }

@@ -136,8 +136,8 @@ impl<D: Disk> Custody<D> {
         let claim = Claim::of(bundle.envelope.kind, bundle.route.standing);
         let bytes = bundle.envelope.sealed.len() as u64;
         let is_modest = bundle.route.trail.brought_by.is_some_and(|county| self.is_modest(county, bytes));
-        if bundle.route.trail.is_imported() && !is_modest && !self.has_room_for_imports(claim, bytes) {
-            return self.has_room_for_imports(Claim::FirstEmergency, bytes)
+        if bundle.route.trail.is_imported() && !is_modest && !self.has_room_for_imports(claim, bytes, false) {
+            return self.has_room_for_imports(claim, bytes, true)
                 && self.has_room_to_pass(claim, bytes)
                 && can_leave()
                 && self.can_store(claim);

@@ -80,6 +80,9 @@ pub struct Destinations {
     emergencies: (u64, u64),
     /// The same of all that has come from other counties.
     imports: (u64, u64),
+    /// And of the files among that, and the emergencies.
+    imported_files: (u64, u64),
+    imported_emergencies: (u64, u64),
     /// And by the neighbour that brought it, where that is known.
     by_neighbour: FxHashMap<NonZeroU8, (u64, u64)>,
     file_bytes: u64,
@@ -122,16 +125,19 @@ impl Destinations {
         if is_file(more_bytes) { held.bytes } else { held.short_bytes.into() }
     }
 
-    fn totals(&mut self, entry: &Entry) -> impl Iterator<Item = &mut (u64, u64)> {
+    fn totals(&mut self, entry: &Entry, bytes: usize) -> impl Iterator<Item = &mut (u64, u64)> {
         let emergencies = entry.marks.is_emergency().then_some(&mut self.emergencies);
         let neighbours = entry.trail.brought_by.map(|county| self.by_neighbour.entry(county).or_default());
-        [emergencies, entry.trail.is_imported().then_some(&mut self.imports), neighbours]
-            .into_iter()
-            .flatten()
+        let class = match entry.marks.is_emergency() {
+            true => Some(&mut self.imported_emergencies),
+            false => is_file(bytes as u64).then_some(&mut self.imported_files),
+        };
+        let imports = [Some(&mut self.imports), class].map(|it| it.filter(|_| entry.trail.is_imported()));
+        [emergencies, neighbours].into_iter().chain(imports).flatten()
     }
 
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
-        self.totals(entry).for_each(|total| *total = (total.0 + 1, total.1 + bytes as u64));
+        self.totals(entry, bytes).for_each(|total| *total = (total.0 + 1, total.1 + bytes as u64));
         let held = self.held.entry(Self::of(entry)).or_default();
         self.file_bytes += bytes as u64 - u64::from(short_bytes(bytes));
         held.count += 1;
@@ -141,7 +147,7 @@ impl Destinations {
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
-        for total in self.totals(entry) {
+        for total in self.totals(entry, bytes) {
             *total = match *total {
                 (count @ 2.., held_bytes) => (count - 1, held_bytes.saturating_sub(bytes as u64)),
                 _ => (0, 0),
@@ -208,6 +214,16 @@ impl Claim {
             Self::FurtherEmergency => 98,
             Self::Emergency => 99,
             Self::FirstEmergency => 100,
+        }
+    }
+
+    /// How much of a crowded store may be mail from other counties.
+    fn import_percent(self) -> u64 {
+        match self {
+            Self::Bulk | Self::Text => 30,
+            Self::Relief | Self::UrgentRelief | Self::FurtherEmergency => 35,
+            Self::Emergency => 40,
+            Self::FirstEmergency => 45,
         }
     }
 
@@ -376,17 +392,25 @@ impl<D: Disk> Custody<D> {
     }
 
     /// Whether mail from other counties would still leave room for this one's own. The last part is for what can leave
-    /// again at once.
-    pub(super) fn has_room_for_imports(&self, claim: Claim, more_bytes: u64) -> bool {
-        let percent = match claim {
-            Claim::Bulk | Claim::Text => 30,
-            Claim::Relief | Claim::UrgentRelief | Claim::FurtherEmergency => 35,
-            Claim::Emergency => 40,
-            Claim::FirstEmergency => 45,
+    /// again at once. That may stay after all, and one file may be larger than a part. So what files take beyond their
+    /// part counts against no other mail, and what all others take beyond theirs counts against no emergency.
+    pub(super) fn has_room_for_imports(&self, claim: Claim, more_bytes: u64, can_leave: bool) -> bool {
+        let percent = if can_leave { Claim::FirstEmergency } else { claim }.import_percent();
+        let is_under = |[all, files, emergencies]: [u64; 3], most: u64| {
+            let beyond =
+                |held: u64, claim: Claim| held.saturating_sub((most * claim.import_percent()).div_ceil(100));
+            let mut held =
+                all.saturating_sub(if is_file(more_bytes) { 0 } else { beyond(files, Claim::Bulk) });
+            if claim.is_emergency() {
+                held -= beyond(held.saturating_sub(emergencies), Claim::Relief);
+            }
+            held * 100 < most * percent
         };
+        let Destinations { imports, imported_files, imported_emergencies, .. } = self.destinations;
+        let totals = [imports, imported_files, imported_emergencies];
         self.percent_full_with(more_bytes) < CROWDED_PERCENT
-            || self.destinations.imports.1 * 100 < self.quota_bytes * percent
-                && self.destinations.imports.0 * 100 < MAX_BUNDLES * percent
+            || is_under(totals.map(|it| it.1), self.quota_bytes)
+                && is_under(totals.map(|it| it.0), MAX_BUNDLES)
     }
 
     /// Whether a neighbour has so little here that another's flood must not shut it out.

@@ -61,22 +61,25 @@ impl Transit {
             // Outside the emergencies' lane it yields to others, so a wait on an open way is no fault.
             let is_stuck =
                 entry.lane == Lane::Emergency || self.hindrance(cx, &entry, target).0 != Hindrance::Silence;
-            is_stuck.then_some((entry, target))
+            is_stuck.then_some((entry, key, target))
         });
-        let (oldest, target) = stuck.inspect(|_| count += 1).max_by_key(|(entry, _)| entry.age(second))?;
-        let (hindrance, hop) = self.hindrance(cx, &oldest, target);
+        let (oldest, key, target) =
+            stuck.inspect(|_| count += 1).max_by_key(|(entry, ..)| entry.age(second))?;
+        let (hindrance, hop) = match self.ways.is_lost(key, &oldest) {
+            true => (Hindrance::NoWay, None),
+            false => self.hindrance(cx, &oldest, target),
+        };
         let (graph, nodes) = (cx.routes.graph(), &cx.routes.graph().plan().region.nodes);
         let name = |node: NodeId| nodes.get(node.index()).map_or("an unknown node", |node| &node.name);
         let way = hop
             .map(|hop| format!(" ({} on {})", name(graph.contact(hop).peer), graph.segment(hop.from).name));
         let reason = [Stuck::explain(hindrance as u8), &way.unwrap_or_default()].concat();
-        Some(Stuck {
-            count,
-            age_s: oldest.age(second).as_secs(),
-            target: name(target).into(),
-            reason,
-            hindrance,
-        })
+        let target = match target.county().map(|code| graph.plan().region.county(code)) {
+            None => name(target).into(),
+            Some(Some(county)) => format!("a node of {}", county.name),
+            Some(None) => "a county with which there is no treaty".into(),
+        };
+        Some(Stuck { count, age_s: oldest.age(second).as_secs(), target, reason, hindrance })
     }
 
     fn hindrance<D>(&self, cx: &mut Context<D>, entry: &Entry, target: NodeId) -> (Hindrance, Option<Hop>) {

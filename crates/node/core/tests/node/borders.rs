@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use harbor_bundle::app::{Outlook, ToApp, ToNode};
 use harbor_bundle::{Envelope, Kind};
 use harbor_region::{CountyCode, NodeId, Treaties};
 
@@ -62,6 +63,36 @@ fn all_arrives(rig: &mut Rig, pair: [Resident; 2]) -> bool {
     arrives(rig, pair, Kind::Emergency) && arrives(rig, pair, Kind::Normal)
 }
 
+/// Each goes from another resident of node 0 to another phone that is off.
+fn write_to_absent(rig: &mut Rig, home: usize, count: u32, kind: Kind, bytes: usize) {
+    for _ in 0..count {
+        let pair = [resident(rig, 0, Some(0)), resident(rig, home, None)];
+        post(rig, pair, kind, bytes);
+    }
+    rig.run_s(45);
+}
+
+#[test]
+fn one_video_that_waits_at_a_border_leaves_it_open() {
+    let mut rig = Rig::counties(region(&[64, 16, 64], &[(0, 1, WIFI), (1, 2, WIFI)]), "abb");
+    let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 2, Some(2))];
+    write_to_absent(&mut rig, 1, 1, Kind::Bulk, 8_000_000);
+    assert!(rig.status(1).store.live_bytes > 8_000_000);
+    assert!(all_arrives(&mut rig, pair));
+}
+
+#[test]
+fn mail_that_was_to_pass_a_border_node_and_stays_there_leaves_it_open_to_what_is_more_urgent() {
+    for (mib, count, kind, bytes) in [(16, 24, Kind::Bulk, 750_000), (1, 300, Kind::Normal, 4000)] {
+        let links = [(0, 1, WIFI), (1, 2, WIFI), (1, 3, WIFI)];
+        let mut rig = Rig::counties(region(&[256, mib, mib, mib], &links), "abbb");
+        let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 3, Some(3))];
+        write_to_absent(&mut rig, 2, count, kind, bytes);
+        assert!(arrives(&mut rig, pair, Kind::Emergency), "{kind:?}");
+        assert!(kind != Kind::Bulk || arrives(&mut rig, pair, Kind::Normal));
+    }
+}
+
 #[test]
 fn a_county_between_that_has_ended_its_treaty_with_the_far_end_hands_mail_back() {
     let links = [(0, 1, FIBER), (1, 2, FIBER), (0, 3, WIFI), (3, 2, WIFI)];
@@ -80,7 +111,15 @@ fn an_evacuee_writes_by_way_of_her_home_to_a_county_that_her_host_has_no_treaty_
     let (ana, hal, cai) =
         (resident(&mut rig, 0, Some(1)), resident(&mut rig, 1, Some(1)), resident(&mut rig, 2, Some(2)));
     assert!(all_arrives(&mut rig, [ana, cai]));
-    assert!(!arrives(&mut rig, [hal, cai], Kind::Normal));
+    assert!(!arrives(&mut rig, [hal, cai], Kind::Emergency));
+    let to_home = name(&rig, cai.1, 1);
+    for ((app, _), outlook) in [(ana, Outlook::Fast), (hal, Outlook::NoPath)] {
+        rig.say(app, ToNode::AskOutlook(to_home));
+        rig.run_s(5);
+        assert!(rig.apps[app].heard.contains(&ToApp::Outlook { to_home, outlook }));
+    }
+    let now = rig.now;
+    assert_eq!(rig.node(1).stuck_emergency(now).unwrap().target, "a county with which there is no treaty");
 }
 
 #[test]
@@ -111,4 +150,21 @@ fn a_county_draws_no_mail_by_claiming_a_border() {
     let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 3, Some(3))];
     assert!(all_arrives(&mut rig, pair));
     assert_eq!(rig.tally(4, "received"), 0);
+}
+
+#[test]
+#[should_panic(expected = "she is not told")]
+fn known_issue_a_sender_is_told_that_a_county_between_has_no_way_on() {
+    let mut rig = Rig::counties(region(&[64; 3], &[(0, 1, WIFI), (1, 2, WIFI)]), "abc");
+    rig.cut(1);
+    forget(&mut rig, [1, 2]);
+    let pair @ [(ana, _), (_, home)] = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 2, Some(2))];
+    assert!(!arrives(&mut rig, pair, Kind::Emergency));
+    let to_home = name(&rig, home, 0);
+    rig.say(ana, ToNode::AskOutlook(to_home));
+    rig.run_s(5);
+    assert!(
+        rig.apps[ana].heard.contains(&ToApp::Outlook { to_home, outlook: Outlook::NoPath }),
+        "she is not told"
+    );
 }

@@ -289,3 +289,24 @@ fn a_border_whose_only_guest_is_revoked_is_down() {
     let survey = Survey::of(&plan, &[], &[hall]);
     assert!(survey.to_string().contains("border with hill: down") && !survey.is_well(), "{survey}");
 }
+
+#[test]
+fn a_radio_border_says_when_it_was_last_heard() {
+    let division = bay_and_hill();
+    let (plan, hill) = (&division.parts[0].plan, division.parts[1].code().expect("it has treaties"));
+    for (ago_s, line, is_silent) in [
+        (Some(12), "hill: open by radio, last heard 12 s ago", false),
+        (Some(1440), "hill: last heard by radio 24.8 min ago", true),
+        (None, "but not yet heard", true),
+    ] {
+        let mut hall = Answer {
+            borders: vec![(hill, harbor_status::BorderState::Radio)],
+            ..answer(plan, 0, [(0, 0); 5])
+        };
+        hall.heard.pop();
+        let silences = Record::silences(ago_s.into_iter().map(|it| (0, it)));
+        hall.heard[1].record = Record { silences, ..Record::default() }.encode().into();
+        let said = Survey::of(plan, &[], &[hall]).to_string();
+        assert!(said.contains(line) && said.contains("1 border not heard lately") == is_silent, "{said}");
+    }
+}
