@@ -123,7 +123,7 @@ test("a walk-up phone makes a group, and says where it is with no position of it
   await ana.click(ana.dialog.getByLabel("Type a position"));
   await ana.dialog.getByLabel("Latitude and longitude").fill("the school");
   await ana.press("Send");
-  await ana.isTold(/Type two numbers/);
+  await ana.isTold(/Type a latitude and a longitude/);
   await ana.dialog.getByLabel("Latitude and longitude").fill("18.5392° N, 72.335° W");
   await submit("Send");
   await ana.sees("18.53920, -72.33500", "Delivered");

@@ -164,6 +164,9 @@ fn contacts_groups_and_needs_of_version_7_open_whole() {
         &ben["conversation"]["trust"],
     ];
     assert_eq!(told, ["insulin", "water", "fuel", "verified"]);
+    let card = format!("street {}", ben["conversation"]["card"].as_str().unwrap());
+    let add = Command::AddContact { card, name: String::new(), replace: false };
+    assert!(engine.handle_command(now, add).is_err_and(|it| it.text.contains("one of your groups")));
     let street = engine.handle_command(now, Command::Open { contact: "street".into() }).unwrap();
     assert_eq!(
         [&street["group"]["members"][2]["name"], &street["last"]["text"], &street["trust"]],
