@@ -211,8 +211,12 @@ impl Handshake {
         let custody = postcard::to_allocvec(&(custody, VERSION)).expect("a Vec takes any number of bytes");
         let node_id = bpv7::node_uri(neighbour.names[0]);
         let init = Init {
-            keepalive_s: pace::heartbeat(&neighbour.spec).as_secs().try_into().unwrap_or(u16::MAX),
-            segment_mru: SEGMENT_MRU,
+            keepalive_s: neighbour.keepalive().as_secs().try_into().unwrap_or(u16::MAX),
+            segment_mru: if neighbour.is_foreign {
+                pace::relayed_piece_bytes(&neighbour.spec) as u64
+            } else {
+                SEGMENT_MRU
+            },
             transfer_mru: session::transfer_mru(neighbour),
             node_id: node_id.as_bytes(),
             custody: Some(&custody),

@@ -93,6 +93,12 @@ impl Neighbour {
         self.pair_key.get_or_init(|| keys.pair_with(&self.public).derive("harbor stream 1"))
     }
 
+    /// The keepalive that a session asks for. A relay may count only whole messages against it.
+    pub fn keepalive(&self) -> Duration {
+        let slack = if self.is_foreign { crate::pace::relay_slack(&self.spec) } else { Duration::ZERO };
+        crate::pace::heartbeat(&self.spec) + slack
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.spec.delay * 2
     }

@@ -17,6 +17,10 @@ const DIAL_SHARE: u32 = 2;
 const MARK_BYTES: usize = 150;
 const SHORTEST_REASSURANCE: Duration = Duration::from_millis(100);
 const SHORTEST_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Across a foreign relay each piece takes a round trip, so it is large. But nothing passes it, not even an answer or a
+/// heartbeat, so on a slow link it is only what crosses in this time.
+const RELAYED_PIECE_BYTES: [u64; 2] = [1 << 10, 128 << 10];
+const RELAYED_PIECE_S: u64 = 4;
 
 pub fn sending_time(link: &Link, bytes: usize) -> Duration {
     Duration::from_micros(8_000_000 * bytes as u64 / link.rate_bps.max(1))
@@ -25,6 +29,16 @@ pub fn sending_time(link: &Link, bytes: usize) -> Duration {
 /// Whole ticks.
 pub fn heartbeat(link: &Link) -> Duration {
     in_ticks(sending_time(link, HEARTBEAT_BYTES) * HEARTBEAT_SHARE)
+}
+
+pub fn relayed_piece_bytes(link: &Link) -> usize {
+    (link.rate_bps / 8 * RELAYED_PIECE_S).clamp(RELAYED_PIECE_BYTES[0], RELAYED_PIECE_BYTES[1]) as usize
+}
+
+/// How much later anything may come through a foreign relay, as it waits behind a piece each way. Whole seconds, so a
+/// quick link has none.
+pub fn relay_slack(link: &Link) -> Duration {
+    Duration::from_secs(sending_time(link, 2 * relayed_piece_bytes(link)).as_secs())
 }
 
 /// While an urgent bundle waits for a slow disk, a mark this often keeps the link above suspicion.

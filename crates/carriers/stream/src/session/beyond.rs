@@ -44,7 +44,9 @@ impl Beyond {
     /// The heartbeat's tick calls this often enough. The relay passes on only whole bundles, so what is under way
     /// takes its time twice.
     pub fn drive(&mut self, now: Instant, neighbour: &Neighbour, awaited_bytes: usize, writer: &mut Writer) {
-        let journey = neighbour.round_trip() + neighbour.sending_time(awaited_bytes) * 2;
+        let journey = neighbour.round_trip()
+            + neighbour.sending_time(awaited_bytes) * 2
+            + crate::pace::relay_slack(&neighbour.spec);
         self.is_heard &= now < self.last_heard + self.interval * MISSED_PROBES + journey;
         if now >= self.next_probe {
             self.next_probe = now + self.interval;

@@ -171,6 +171,9 @@ impl Receiver {
         let mut for_sender = None;
         if flags & END == 0 {
             self.partial = Some((transfer, bytes));
+            if self.peer != Peer::Own {
+                self.proofs.load = now;
+            }
         } else {
             let bundle = if is_whole { data } else { &bytes };
             match self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox) {

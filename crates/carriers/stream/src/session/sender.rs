@@ -18,7 +18,7 @@ use super::writer::Writer;
 use crate::LARGEST_CONTROL_BYTES;
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
-use crate::pace::TICK;
+use crate::pace::{self, TICK};
 use crate::wire::payload::{Fate, Payload};
 
 /// Keeps the link busy while slow flash syncs, and is about what an emergency waits on a full link.
@@ -32,10 +32,6 @@ pub const MOST_TRANSFERS: usize = 8192;
 const PIECES_IN_WINDOW: usize = 8;
 const SMALLEST_PIECE_BYTES: usize = 1 << 10;
 const LARGEST_PIECE_BYTES: usize = 32 << 10;
-/// Across a foreign relay each piece takes a round trip, so it is large. But nothing passes it, not even an answer or a
-/// heartbeat, so on a slow link it is only what crosses in this time.
-const RELAYED_PIECE_BYTES: usize = 128 << 10;
-const RELAYED_PIECE_S: u64 = 4;
 /// More than the payload's fields and BPv7 add to the sealed bytes.
 const WRAPPING_BYTES: usize = 256;
 /// While both wait, this many bytes of mail go for each byte of news.
@@ -124,9 +120,7 @@ impl Sender {
             Peer::Own => (piece_bytes, usize::MAX),
             Peer::Foreign { transfer_mru, .. } => {
                 let largest = transfer_mru - WRAPPING_BYTES;
-                let brief =
-                    usize::try_from(neighbour.spec.rate_bps / 8 * RELAYED_PIECE_S).unwrap_or(usize::MAX);
-                (window_bytes.max(RELAYED_PIECE_BYTES.min(brief)).min(largest), largest)
+                (window_bytes.max(pace::relayed_piece_bytes(&neighbour.spec)).min(largest), largest)
             }
         };
         Self {

@@ -6,8 +6,8 @@ use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 
 use super::{Peer, sender};
+use crate::Fault;
 use crate::neighbour::Neighbour;
-use crate::{Fault, pace};
 
 /// How late a heartbeat may be: on any link, for a busy machine's sake, and for loss on the worst link.
 const LEAST_LATENESS: Duration = Duration::from_secs(1);
@@ -39,7 +39,8 @@ pub struct Awaited {
 #[derive(Clone, Copy, Default)]
 pub struct Proofs {
     pub any: Instant,
-    /// Of those that fill its windows. Its answers queue behind them, for as long as the link really takes.
+    /// Of those that fill its windows. Its answers queue behind them, for as long as the link really takes. So do a
+    /// foreign relay's behind a long transfer, each of whose segments counts.
     pub load: Instant,
 }
 
@@ -153,5 +154,5 @@ impl Watchdog {
 
 /// The longest silence of a sound link that loses nothing: a full packet starts just as a heartbeat is due.
 fn longest_gap(neighbour: &Neighbour) -> Duration {
-    pace::heartbeat(&neighbour.spec) + neighbour.sending_time(PACKET_BYTES)
+    neighbour.keepalive() + neighbour.sending_time(PACKET_BYTES)
 }

@@ -41,7 +41,9 @@ impl Writer {
             news_lifetime: neighbour.news_lifetime,
             segment_mru: match terms.peer {
                 Peer::Own => SEGMENT_MRU as usize,
-                Peer::Foreign { segment_mru, .. } => segment_mru,
+                Peer::Foreign { segment_mru, .. } => {
+                    segment_mru.min(crate::pace::relayed_piece_bytes(&neighbour.spec))
+                }
             },
             next_transfer: 0,
             batch: Vec::new(),

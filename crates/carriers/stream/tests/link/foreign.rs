@@ -335,3 +335,16 @@ fn a_piece_for_a_slow_relay_is_only_seconds_long() {
     side.offer(harbor_bundle::Instant::ZERO, bundle(Kind::Bulk, 150_000));
     assert!((1200..6000).contains(&converse(&mut side, &[]).len()));
 }
+
+#[test]
+fn a_slow_relays_answers_may_wait_behind_a_long_bundle_that_it_is_bringing() {
+    let mut side = meet_relay(Pair::new(SLOW).a, true);
+    side.offer(harbor_bundle::Instant::ZERO, bundle(Kind::Normal, 50));
+    for second in (0..120).step_by(8) {
+        let (flags, extensions) = if second == 0 { (2, 4) } else { (0, 0) };
+        let segment =
+            [&[XFER_SEGMENT, flags], &vec![0; 8 + extensions][..], &9600_u64.to_be_bytes(), &[0; 9600]];
+        converse_at(second, &mut side, &segment.concat());
+    }
+    assert_eq!((side.faults("stalled"), side.faults("silent")), (0, 0));
+}
