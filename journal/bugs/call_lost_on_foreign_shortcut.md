@@ -8,6 +8,6 @@
 
 **Fix.** Letters follow the quickest way of the very links that were counted. Letting them cross the relay would have let it replay a mirror's old letters.
 
-**Tests.** The script of this name.
+**Tests.** `letters_keep_off_a_foreign_shortcut_that_mail_takes` in `node/routing/tests/routing/foreign.rs`, and the script of this name.
 
 **Cost, and what is left.** A node that sends letters works out one more tree of routes after each change of links.

@@ -41,6 +41,11 @@ pub enum Harsh {
     /// all who cross a border. Turn it on after a change to routing, custody or whereabouts, and before a release. See
     /// journal/counties.md.
     Borders,
+    /// Half of the lasting links are slow, and hundreds more residents live in the region, whom the nodes' news must cover.
+    ///
+    /// It is off by default, as such a trial takes several times as long. Turn it on after a change to news or syncs, and
+    /// before a release. See journal/news-on-links.md.
+    SlowLinks,
 }
 
 impl std::str::FromStr for Harsh {
@@ -58,8 +63,9 @@ impl std::str::FromStr for Harsh {
             "check-ins" => Ok(Self::CheckIns),
             "groups" => Ok(Self::Groups),
             "borders" => Ok(Self::Borders),
+            "slow-links" => Ok(Self::SlowLinks),
             _ => Err(
-                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds or borders",
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links or borders",
             ),
         }
     }

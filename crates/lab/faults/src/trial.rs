@@ -117,6 +117,7 @@ impl Trial {
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
                 Harsh::Borders => self.divide(dice),
+                Harsh::SlowLinks => self.slow_down(dice),
                 Harsh::Takers => self.dispatch.onlookers.clear(),
                 Harsh::Pockets if dice.chance(0.4) => self.pocket(dice, &others),
                 Harsh::Crowds if dice.chance(0.25) => self.crowd(dice),
@@ -172,6 +173,20 @@ impl Trial {
                 let steps = roaming::looks(dice, &self.region, owner, places, self.storm);
                 self.episodes.push(Episode { steps, ..Episode::default() });
             }
+        }
+    }
+
+    fn slow_down(&mut self, dice: &mut Dice) {
+        for link in self.region.links.iter_mut().filter(|link| link.window.is_none()) {
+            if dice.chance(0.5) {
+                link.rate_bps = dice.pick(&[2400, 4800, 9600, 64_000]);
+            }
+        }
+        let homes = traffic::homes(&self.region);
+        for number in 0..dice.pick(&[200, 400, 800]) {
+            let home = dice.pick(&homes);
+            self.refuges.push([home].into_iter().chain(self.region.node_ids()).collect());
+            self.residents.push(Resident { name: format!("neighbour-{number}"), home });
         }
     }
 

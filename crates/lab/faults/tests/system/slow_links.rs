@@ -1,9 +1,14 @@
 //! The nodes' own news and the tries of refused mail leave a slow link to what people wait for.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
 use harbor_bundle::Class;
+use harbor_faults::{Harsh, Trial};
 use harbor_region::{LinkId, NodeId};
-use harbor_scenario::{Action, MessageId, Notice, Paths, ResidentId, What};
-use harbor_sim::Outcome;
+use harbor_scenario::{Action, MessageId, Notice, Paths, ResidentId, Step, What};
+use harbor_sim::{Outcome, Tap};
 
 use crate::story::*;
 
@@ -127,4 +132,48 @@ fn calls_move_to_a_radio_desk_soon_after_its_return() {
         let shown = history.iter().filter(|event| matches!(event.what, What::Called { desk: CAI, .. }));
         assert_eq!(shown.count(), 2, "{channels:?}");
     }
+}
+
+/// What each end has written to each link since some time.
+struct Meter {
+    since: Duration,
+    bytes: BTreeMap<(LinkId, NodeId), u64>,
+}
+
+impl Tap for Meter {
+    fn written(&mut self, at: Duration, link: LinkId, from: NodeId, bytes: &mut Bytes) {
+        if at >= self.since {
+            *self.bytes.entry((link, from)).or_default() += bytes.len() as u64;
+        }
+    }
+}
+
+/// The share of the busiest link that is in use, two hours after a trial's faults.
+fn share_in_calm(seed: u64) -> f64 {
+    const METERED: Duration = Duration::from_secs(600);
+    let script = Trial::draw(seed).with(&[Harsh::SlowLinks]).script();
+    let mut steps =
+        Vec::from_iter(script.scenario.timeline().expect("a timeline").map(|it| it.expect("a step")));
+    steps.retain(|step| step.action != Action::End);
+    let since = steps.last().expect("the calm's steps").at + Duration::from_secs(2 * HOUR_S);
+    // A run with no step left would end once its mail had settled.
+    steps
+        .extend([Action::Resume(Vec::new()), Action::End].map(|action| Step { at: since + METERED, action }));
+    let mut meter = Meter { since, bytes: BTreeMap::new() };
+    harbor_sim::play(&script.scenario.with_steps(steps), &script.settings.options(), &mut meter)
+        .expect("a run");
+    let share = |((link, _), bytes): ((LinkId, NodeId), u64)| {
+        let rate_bps = script.scenario.region.links[usize::from(link.0)].rate_bps;
+        (8 * bytes) as f64 / (rate_bps * METERED.as_secs()) as f64
+    };
+    meter.bytes.into_iter().map(share).fold(0.0, f64::max)
+}
+
+#[test]
+fn news_and_tries_drain_from_slow_links_in_the_calm() {
+    let shares = Vec::from_iter((1..=20).map(share_in_calm));
+    assert!(
+        shares.iter().any(|&share| share > 0.0) && shares.iter().all(|&share| share < 0.25),
+        "{shares:.2?}"
+    );
 }

@@ -116,3 +116,11 @@ fn an_end_that_calls_alone_leaves_word_of_a_mended_link_for_the_other() {
     net.routers[0].handle_news(net.now, came_by, &word).unwrap();
     assert!(net.step(0, 2, Text, 100).is_some());
 }
+
+#[test]
+fn letters_keep_off_a_foreign_shortcut_that_mail_takes() {
+    let mut net = with_foreign(1, [(0, 2), (0, 1), (1, 2)].map(|(a, b)| link(a, b, Wifi)).into());
+    net.run(20.0);
+    assert_eq!(net.walk(0, 2, Text), [0, 2]);
+    assert_eq!(net.routers[0].next_for_letter(net.now, NodeId::numbered(2)), Some(NodeId::numbered(1)));
+}
