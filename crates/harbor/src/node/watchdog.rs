@@ -13,9 +13,14 @@ const FEEDS_A_PERIOD: u32 = 4;
 /// node still carries emergencies without them.
 pub async fn feed(remote: &Remote) -> Infallible {
     let Some(period) = sd_notify::watchdog_enabled() else { return std::future::pending().await };
+    // It has a thread of its own, as a hung disk may take all of the runtime's.
+    let (answers, answered) = mpsc::sync_channel(1);
+    std::thread::spawn(move || {
+        answered.iter().for_each(|()| _ = sd_notify::notify(&[NotifyState::Watchdog]))
+    });
     loop {
         if remote.report().await.is_ok() {
-            let _ = tokio::task::spawn_blocking(|| sd_notify::notify(&[NotifyState::Watchdog])).await;
+            let _ = answers.try_send(());
         }
         tokio::time::sleep(period / FEEDS_A_PERIOD).await;
     }

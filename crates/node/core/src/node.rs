@@ -194,7 +194,10 @@ impl<D: Disk> Node<D> {
     /// been `replaced` gets no verdict on what the old one received, whose senders still hold it.
     pub fn handle_graph(&mut self, now: Instant, graph: Arc<Graph>, replaced: &[CarrierId]) {
         self.apps.set_plan(graph.plan());
-        self.custody.set_quota(graph.plan().region.node(self.id).storage_bytes);
+        let quotas = [self.custody.quota_bytes(), graph.plan().region.node(self.id).storage_bytes];
+        self.custody.set_quota(quotas[1]);
+        self.directory.set_quota(self.custody.store_mut(), quotas);
+        self.apps.deposits.set_quota(self.custody.store_mut(), quotas);
         self.transit.begin_anew(self.id, self.router.graph(), &graph);
         self.router = Router::new(now, graph, self.id, self.rng.random());
         self.router.handle_earlier_life(now);

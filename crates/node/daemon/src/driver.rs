@@ -179,7 +179,7 @@ impl Daemon {
             adopting: problems.concern("plan", "newest").into(),
             gaps: setup.report_on(&problems, &copying),
             copying,
-            second: Second::spawn(&setup, events.0.clone())?,
+            second: Second::spawn(&setup, events.0.clone(), &problems)?,
             setup,
             listeners,
             folder_replaced,
@@ -481,6 +481,7 @@ impl Daemon {
     fn report(&mut self, now: Instant) -> Report {
         let stuck_emergency = self.node.stuck_emergency(now);
         let node = self.node.status(now);
+        self.second.review(node.mirror.is_some());
         self.note_sessions(&node.links);
         let region = &self.setup.plan.region;
         let modem = |id: &ChannelId| ModemReport {

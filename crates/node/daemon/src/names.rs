@@ -39,6 +39,8 @@ struct Book {
     concerns: BTreeMap<String, Concern>,
     /// The address that last took a connection, until the neighbour proves to be there.
     unproven: BTreeMap<String, SocketAddr>,
+    /// At most one write is under way, as a hung disk holds its thread for good.
+    is_writing: bool,
 }
 
 impl Names {
@@ -49,7 +51,7 @@ impl Names {
             |line: &str| line.rsplit_once(' ').and_then(|(name, at)| Some((name.into(), at.parse().ok()?)));
         let last_answered = text.lines().filter_map(line).collect();
         let (lookups, concerns, unproven) = Default::default();
-        let book = Book { last_answered, lookups, concerns, unproven };
+        let book = Book { last_answered, lookups, concerns, unproven, is_writing: false };
         let lookup = |name: &str| Ok(name.to_socket_addrs()?.collect());
         Self { book: Arc::new(Mutex::new(book)), file, problems, lookup }
     }
@@ -126,11 +128,23 @@ impl Names {
         }
         self.book().unproven.remove(name);
         self.book().last_answered.insert(name.into(), address);
-        let known = self.book().last_answered.clone();
-        let text: String = known.iter().map(|(name, address)| format!("{name} {address}\n")).collect();
-        let file = self.file.clone();
-        // The store reports a disk that takes no writes, and the next connection tries again.
-        tokio::task::spawn_blocking(move || spare::write(&file, text.as_bytes()));
+        if !std::mem::replace(&mut self.book().is_writing, true) {
+            let names = self.clone();
+            tokio::task::spawn_blocking(move || names.write());
+        }
+    }
+
+    fn write(&self) {
+        loop {
+            let known = self.book().last_answered.clone();
+            let text: String = known.iter().map(|(name, address)| format!("{name} {address}\n")).collect();
+            // The store reports a disk that takes no writes, and the next connection tries again.
+            let _ = spare::write(&self.file, text.as_bytes());
+            let mut book = self.book();
+            if book.last_answered == known {
+                return book.is_writing = false;
+            }
+        }
     }
 
     fn book(&self) -> MutexGuard<'_, Book> {

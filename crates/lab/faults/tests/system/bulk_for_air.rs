@@ -40,6 +40,20 @@ fn bulk_passes_to_the_radio_of_a_store_that_is_two_thirds_full() {
     }
 }
 
+#[test]
+fn a_restart_does_not_count_bulk_for_the_radio_against_texts() {
+    let accepted = [false, true].map(|restarts| {
+        let mut story = with_a_filled_hall(ISLE, 11);
+        story.crowd.push(HALL);
+        story.send_as(Class::Bulk, 600, [ANN, BOB], 90_000);
+        restarts.then(|| story.outage(HALL, [700, 705]));
+        let text = story.send(800, [ResidentId(14), CAI], 100);
+        let history = story.play(900, &[]).history;
+        history.iter().any(|it| matches!(&it.what, What::Accepted { id, .. } if *id == text))
+    });
+    assert_eq!(accepted, [true; 2]);
+}
+
 fn shown(story: Story, end_s: u64) -> usize {
     let history = story.play(end_s, &[]).history;
     history.iter().filter(|event| matches!(event.what, What::Shown { .. })).count()

@@ -100,9 +100,7 @@ fn a_copy_does_not_wait_behind_those_of_mail_that_is_less_urgent_or_crosses_anyw
 
 #[test]
 fn a_mirror_with_a_slow_disk_keeps_what_it_has_handed_back() {
-    ["103100184", "mirror_hung", "mirror_slow_wrongly_passes"]
-        .into_iter()
-        .for_each(crate::stranded::play_open);
+    ["mirror_hung", "mirror_slow_wrongly_passes"].into_iter().for_each(crate::stranded::play_open);
 }
 
 #[test]

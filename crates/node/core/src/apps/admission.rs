@@ -116,6 +116,7 @@ impl Apps {
     pub(super) fn admit<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, asked: &Request) {
         let &Request { number: request, class, body_bytes, to, lifetime } = asked;
         let sealed_bytes = asked.sealed_bytes();
+        self.drop_unclaimed_charges(cx, app, sealed_bytes);
         let Some(session) = self.sessions.get_mut(app) else { return };
         let (sender, leaves) = (session.resident, session.leaves.bytes(cx.now, class));
         let may_be_settled = may_be_settled(cx, session);

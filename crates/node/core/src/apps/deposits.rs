@@ -85,6 +85,17 @@ impl Deposits {
         }
     }
 
+    /// Pieces that had no room on disk get it now, if there is more.
+    pub fn set_quota<D: Disk>(&mut self, store: &mut Store<D>, [before, after]: [u64; 2]) {
+        self.disk_bytes_left +=
+            (after / QUOTA_DIVISOR).cast_signed() - (before / QUOTA_DIVISOR).cast_signed();
+        for resident in Vec::from_iter(self.by_serial.values().copied().filter(|_| after > before)) {
+            let mut pieces = self.take(resident);
+            pieces.iter_mut().for_each(|piece| self.write(store, piece));
+            self.put(resident, pieces);
+        }
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = DepositId> {
         self.by_serial.values().flat_map(|resident| &self.held[resident].1).map(|piece| piece.id)
     }

@@ -12,6 +12,7 @@ use harbor_bundle::{BundleId, Instant, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
+use super::sessions::Sessions;
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Sender};
 use crate::whereabouts::releases;
@@ -29,6 +30,22 @@ pub struct Foreseen {
     by_sender: BTreeMap<(Sender, Mailbox), (Foresight, Duration)>,
     bytes: usize,
     tidied: Option<(Sender, Mailbox)>,
+}
+
+/// A message, with its sender and the uptime at which her app attached.
+type Covered = (Sender, BundleId, Duration);
+
+fn release<D: Disk>(cx: &mut Context<D>, (sender, id, attached): Covered) {
+    if let Some((key, record)) =
+        cx.custody.find(id, Entry::is_own).filter(|(_, it)| it.sender == Some(sender))
+    {
+        cx.tally.count("released_by_receipt");
+        releases::end(cx, key, id, &record);
+        // A release shows whose a message is, and no other node has a copy of one that was new here.
+        if record.written < attached || record.bundle.route.standing == Standing::Repair {
+            releases::pass_back(cx, sender, id);
+        }
+    }
 }
 
 fn bytes_of(foresight: &Foresight) -> usize {
@@ -78,27 +95,25 @@ impl Foreseen {
     }
 
     /// Looks at the receipts that have come since the last turn.
-    pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
+    pub fn review<D: Disk>(&mut self, cx: &mut Context<D>, sessions: &mut Sessions) {
         for key in std::mem::take(&mut cx.custody.watched.receipts) {
-            for (sender, id, attached) in self.covered_by(cx, key) {
-                if let Some((key, record)) =
-                    cx.custody.find(id, Entry::is_own).filter(|(_, it)| it.sender == Some(sender))
-                {
-                    cx.tally.count("released_by_receipt");
-                    cx.changes.receipted.extend(cx.custody.index.get(key));
-                    cx.custody.discard(key);
-                    // A release shows whose a message is, and no other node has a copy of one that was new here.
-                    if record.written < attached || record.bundle.route.standing == Standing::Repair {
-                        releases::pass_back(cx, sender, id);
-                    }
+            for covered @ (sender, id, attached) in self.covered_by(cx, key) {
+                // An app that is attached speaks for itself, unless it has come since and not claimed the message.
+                let session = cx.directory.get(sender).and_then(|known| sessions.get_mut(known.app?));
+                let is_claimed = session.is_some_and(|it| {
+                    let mut copies = cx.custody.index.with_fingerprint(Fingerprint::of(id));
+                    cx.custody.clock.uptime(it.since) == attached
+                        || copies.any(|(key, _)| it.resubmitted.contains(&key))
+                });
+                if !is_claimed {
+                    release(cx, covered);
                 }
             }
             self.tidy(cx);
         }
     }
 
-    /// An app that is attached speaks for itself.
-    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<(Sender, BundleId, Duration)> {
+    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<Covered> {
         let (mut covered, mut print) = (BTreeSet::new(), None);
         let Some(Entry { to, fingerprint, .. }) = cx.custody.index.get(key) else { return covered };
         let [first, last] = [u8::MIN, u8::MAX].map(|fill| {
@@ -106,9 +121,7 @@ impl Foreseen {
         });
         for (sender, (foresight, attached)) in self.of(first, last) {
             for (foreseen, places) in &foresight.receipts {
-                if foreseen.0.starts_with(&fingerprint.0.to_be_bytes())
-                    && cx.directory.get(sender).is_none_or(|known| known.app.is_none())
-                {
+                if foreseen.0.starts_with(&fingerprint.0.to_be_bytes()) {
                     print = print
                         .or_else(|| Some(ReceiptPrint::of(cx.custody.read(key).ok()?.bundle.envelope.id())));
                     let messages = foresight.messages.get(places.start.into()..places.end.into());

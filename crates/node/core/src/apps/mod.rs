@@ -203,7 +203,7 @@ impl Apps {
         self.mail_deposits(cx);
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
-        self.foreseen.review(cx);
+        self.foreseen.review(cx, &mut self.sessions);
         self.deliver(cx);
         std::mem::take(&mut cx.changes.unstored).iter().for_each(|bundle| self.preview(cx, bundle));
         self.review_calls(cx);

@@ -19,6 +19,13 @@ pub struct Aside {
 }
 
 impl Aside {
+    /// Takes a record's present size. False if it is not aside.
+    pub fn recount(&mut self, key: Key, bytes: usize) -> bool {
+        let Some(size) = self.sizes.get_mut(&key) else { return false };
+        self.bytes = self.bytes + bytes as u64 - u64::from(std::mem::replace(size, bytes as u32));
+        true
+    }
+
     pub fn shrink(&mut self) {
         self.sizes.shrink_to(2 * self.sizes.len());
     }

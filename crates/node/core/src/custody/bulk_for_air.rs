@@ -7,7 +7,7 @@
 use harbor_bundle::{Bundle, Instant};
 use harbor_store::{Disk, Key};
 
-use super::{Claim, Custody, Entry, Fingerprint, Place, Role};
+use super::{Claim, Custody, Entry, Exemption, Fingerprint, Place, Role};
 
 /// This fits between the last part of the store that texts and receipts use, and the reserve for emergencies.
 const ROOM_PERCENT: u64 = 5;
@@ -17,7 +17,7 @@ const LARGER_AFTER: u32 = 64;
 
 /// Some may have left.
 #[derive(Default)]
-pub struct BulkForAir(Vec<(Key, Fingerprint)>);
+pub struct BulkForAir(pub Vec<(Key, Fingerprint)>);
 
 impl<D: Disk> Custody<D> {
     pub fn has_room_for_bulk_to_wait(&self, Bundle { envelope, age, .. }: &Bundle) -> bool {
@@ -36,13 +36,9 @@ impl<D: Disk> Custody<D> {
 
     /// Takes custody of a bundle that has that room. It holds up no file that passes by link.
     pub fn take_in_bulk_to_wait(&mut self, now: Instant, bundle: Bundle) -> Option<Key> {
-        let mut waiting = Vec::from_iter(self.bulk_for_air().map(|(key, entry)| (key, entry.fingerprint)));
-        let passing_file = self.destinations.passing_file;
-        let key = self.take_in(now, bundle, || true);
-        self.destinations.passing_file = passing_file;
-        waiting.push((key?, self.index.get(key?)?.fingerprint));
+        let waiting = Vec::from_iter(self.bulk_for_air().map(|(key, entry)| (key, entry.fingerprint)));
         self.destinations.bulk_for_air = BulkForAir(waiting);
-        key
+        self.take_in_as(now, bundle, false, Exemption::WaitsForAir, || true)
     }
 
     pub(super) fn bulk_for_air_bytes(&self) -> u64 {

@@ -20,7 +20,7 @@ pub struct Tag {
 }
 
 impl Tag {
-    fn of(Key(key): Key, entry: &Entry) -> Self {
+    pub(super) fn of(Key(key): Key, entry: &Entry) -> Self {
         Self { key, fingerprint: entry.fingerprint.0.to_be_bytes() }
     }
 

@@ -58,12 +58,13 @@ impl<D: Disk> Custody<D> {
         self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, false))
     }
 
-    /// The same for a record that this node once had, whose sender's share has been paid.
+    /// The same for a record that this node once had, whose sender may have finished with it. So she is charged only if she claims it.
     pub fn take_back(&mut self, record: &super::Record) -> Option<Key> {
         let (kind, bytes) = (record.bundle.envelope.kind, record.bundle.envelope.sealed.len() as u64);
         let claim = Claim::of(kind, record.bundle.route.standing).max(Claim::Text);
         (self.has_room(claim, bytes) && self.can_store(claim))
             .then(|| self.for_good(bytes, |it| it.take(record)))?
+            .inspect(|&key| self.refund(key))
     }
 
     fn for_good(&mut self, bytes: u64, take: impl FnOnce(&mut Self) -> Option<Key>) -> Option<Key> {

@@ -3,6 +3,7 @@
 //! Nothing is remembered of a bundle once it is let go. "Seen before" is no reason to discard one,
 //! as it may rightly come back, so the only duplicates that a node knows are those that it holds.
 
+mod accounts;
 mod acks;
 mod aside;
 mod bulk_for_air;
@@ -18,18 +19,19 @@ mod orphans;
 mod pages;
 mod quota;
 pub mod record;
+mod released;
 mod timekeeping;
 mod unreadable;
 mod watched;
 
-use std::collections::{VecDeque, hash_map};
+use std::collections::VecDeque;
 
 use harbor_bundle::{Bundle, BundleId, Instant, Lane, Trail};
 use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
-use rustc_hash::FxHashMap;
 
+use accounts::Accounts;
 pub use acks::Ack;
 use aside::Aside;
 pub use clock::{Clock, Second};
@@ -43,7 +45,10 @@ pub use orphans::Orphans;
 pub use pages::Pages;
 use quota::Destinations;
 pub use quota::{Claim, is_file};
+use record::Exemption;
 pub use record::{Record, Sender};
+pub use released::Release;
+use released::Released;
 use timekeeping::{Readings, Timekeeper};
 use unreadable::Unreadable;
 use watched::Watched;
@@ -63,8 +68,8 @@ pub struct Custody<D> {
     pub clock: Clock,
     timekeeper: Timekeeper,
     quota_bytes: u64,
-    /// The size of each sender's own records.
-    held_bytes: FxHashMap<Sender, u64>,
+    accounts: Accounts,
+    released: Released,
     destinations: Destinations,
     aside: Aside,
     exposure: Exposure,
@@ -84,21 +89,22 @@ impl<D: Disk> Custody<D> {
         mut other: impl FnMut(Key, &[u8]),
     ) -> Result<Self, Error> {
         let mut entries = index::Entries::new();
-        let mut held_bytes = FxHashMap::default();
+        let (mut accounts, mut released) = (Accounts::new(), Released::default());
         let mut destinations = Destinations::default();
         let mut watched = Watched::default();
         let mut exposure = Exposure::default();
         let mut readings = Readings::default();
         let mut store = Store::open(disk, config, |key, bytes| {
-            if readings.replay(key, bytes) {
+            if readings.replay(key, bytes) || released.replay(key, bytes) {
                 return;
             }
             let Some((record, sealed)) = Record::decode_header(bytes) else { return other(key, bytes) };
             readings.note_bundle(record.written);
             exposure.set(key, record.stands_alone);
             if let Some(sender) = record.sender {
-                *held_bytes.entry(sender).or_default() += bytes.len() as u64;
+                accounts.charge(key, sender, bytes.len());
             }
+            destinations.note_exemption(key, &record);
             destinations.add(&record.entry(), bytes.len());
             watched.note(key, record.bundle.envelope.kind, sealed);
             entries.insert(key, record.entry());
@@ -125,7 +131,8 @@ impl<D: Disk> Custody<D> {
             clock,
             timekeeper,
             quota_bytes,
-            held_bytes,
+            accounts,
+            released,
             destinations,
             aside: Aside::default(),
             exposure,
@@ -158,9 +165,10 @@ impl<D: Disk> Custody<D> {
             self.note_unsaved_file(key, entry.fingerprint);
         }
         if let Some(sender) = record.sender {
-            *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
+            self.accounts.charge(key, sender, bytes.len());
         }
         self.index.insert(key, entry);
+        self.destinations.note_exemption(key, record);
         self.set_exposed(key, self.is_origin_of(entry.fingerprint));
         self.destinations.add(&entry, bytes.len());
         self.review_at(entry.expires);
@@ -177,8 +185,8 @@ impl<D: Disk> Custody<D> {
         self.store.replace(key, &bytes)?;
         self.count_again(key);
         // Its header may be of another length.
-        if let Some(held) = record.sender.and_then(|sender| self.held_bytes.get_mut(&sender)) {
-            *held = *held + bytes.len() as u64 - old_len as u64;
+        if let Some(sender) = self.accounts.refund(key, old_len) {
+            self.accounts.charge(key, sender, bytes.len());
         }
         self.destinations.subtract(&entry, old_len);
         self.destinations.add(&entry, bytes.len());
@@ -201,6 +209,7 @@ impl<D: Disk> Custody<D> {
             sender: None,
             has_returned: self.is_origin_of(fingerprint),
             stands_alone: false,
+            exemption: Exemption::None,
             is_first_version: false,
         }
     }
@@ -208,15 +217,7 @@ impl<D: Disk> Custody<D> {
     pub fn discard(&mut self, key: Key) {
         self.set_exposed(key, false);
         self.count_again(key);
-        if self.index.get(key).is_some_and(|entry| entry.is_own())
-            && let Some(Record { sender: Some(sender), .. }) = self.read(key).ok()
-            && let hash_map::Entry::Occupied(mut held) = self.held_bytes.entry(sender)
-        {
-            *held.get_mut() -= self.store.record_len(key).unwrap_or(0) as u64;
-            if *held.get() == 0 {
-                held.remove();
-            }
-        }
+        self.refund(key);
         if let Some(entry) = self.index.get(key) {
             self.destinations.subtract(&entry, self.store.record_len(key).unwrap_or(0));
         }
@@ -257,10 +258,6 @@ impl<D: Disk> Custody<D> {
         &mut self.offers
     }
 
-    pub fn holds_any_of(&self, sender: Sender) -> bool {
-        self.held_bytes.contains_key(&sender)
-    }
-
     /// Gives back the memory of a backlog that has cleared.
     pub fn shrink(&mut self) {
         self.index.shrink();
@@ -269,7 +266,7 @@ impl<D: Disk> Custody<D> {
         self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.destinations.shrink();
         self.aside.shrink();
-        self.held_bytes.shrink_to(2 * self.held_bytes.len());
+        self.accounts.shrink();
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -277,7 +274,7 @@ impl<D: Disk> Custody<D> {
             + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
             + self.destinations.memory_bytes()
             + self.aside.memory_bytes()
-            + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
+            + self.accounts.memory_bytes()
     }
 
     pub fn read(&mut self, key: Key) -> Result<Record, Error> {

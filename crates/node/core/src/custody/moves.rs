@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, Instant, Kind, Route, Standing};
 use harbor_store::{Disk, Key};
 
-use super::{Ack, Claim, Course, Custody, Entry, Place, Rank, Record, Role, Stage, is_file};
+use super::{Ack, Claim, Course, Custody, Entry, Exemption, Place, Rank, Record, Role, Stage, is_file};
 
 /// When the sweep first looks at a copy that is kept for repair.
 const FIRST_URGENT_REVIEW: Duration = Duration::from_secs(3);
@@ -15,7 +15,7 @@ impl<D: Disk> Custody<D> {
     /// Takes custody of a bundle that no app here has sent, unless there is no room. One that `can_leave`
     /// again at once may use the reserve.
     pub fn take_in(&mut self, now: Instant, bundle: Bundle, can_leave: impl FnOnce() -> bool) -> Option<Key> {
-        self.take_in_as(now, bundle, false, can_leave)
+        self.take_in_as(now, bundle, false, Exemption::None, can_leave)
     }
 
     /// The same for one that no other node keeps for repair, so that it wants a mirror.
@@ -30,15 +30,16 @@ impl<D: Disk> Custody<D> {
         rank: Rank,
         can_leave: bool,
     ) -> Option<Key> {
-        self.take_in_as(now, bundle, rank == Rank::Second, || can_leave)
+        self.take_in_as(now, bundle, rank == Rank::Second, Exemption::None, || can_leave)
             .inspect(|&key| self.expose(key, rank))
     }
 
-    fn take_in_as(
+    pub(super) fn take_in_as(
         &mut self,
         now: Instant,
         bundle: Bundle,
         stands_alone: bool,
+        mut exemption: Exemption,
         can_leave: impl FnOnce() -> bool,
     ) -> Option<Key> {
         let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
@@ -51,11 +52,10 @@ impl<D: Disk> Custody<D> {
             self.make_room_for_refused(bundle.envelope.sealed.len() as u64);
             return None;
         }
-        let record = Record { stands_alone, ..self.record_of(now, id, bundle) };
-        if self.passes_alone(record.bundle.envelope.sealed.len() as u64) {
-            self.destinations.passing_file = Some(record.fingerprint);
+        if exemption == Exemption::None && self.passes_alone(bundle.envelope.sealed.len() as u64) {
+            exemption = Exemption::PassesAlone;
         }
-        self.take(&record)
+        self.take(&Record { stands_alone, exemption, ..self.record_of(now, id, bundle) })
     }
 
     /// Makes a held copy stand for another as well, which has come by this route. Whoever had that one lets go on

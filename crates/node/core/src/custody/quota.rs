@@ -8,7 +8,7 @@ use harbor_store::{Disk, Key, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
 use super::bulk_for_air::BulkForAir;
-use super::{Custody, Entry, Fingerprint, Place, Role, Sender, record};
+use super::{Custody, Entry, Exemption, Fingerprint, Place, Record, Role, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
 const MAX_BUNDLES: u64 = 4_000_000;
@@ -145,14 +145,9 @@ impl Destinations {
         held.bytes += bytes as u64;
     }
 
-    /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
-        for total in self.totals(entry, bytes) {
-            *total = match *total {
-                (count @ 2.., held_bytes) => (count - 1, held_bytes.saturating_sub(bytes as u64)),
-                _ => (0, 0),
-            };
-        }
+        self.totals(entry, bytes)
+            .for_each(|total| *total = (total.0.saturating_sub(1), total.1.saturating_sub(bytes as u64)));
         if let Some(held @ Held { count: 2.., .. }) = self.held.remove(&Self::of(entry)) {
             let rest = Held {
                 count: held.count - 1,
@@ -161,9 +156,20 @@ impl Destinations {
             };
             self.held.insert(Self::of(entry), rest);
         }
-        let gone_bytes =
-            if self.held.is_empty() { u64::MAX } else { bytes as u64 - u64::from(short_bytes(bytes)) };
-        self.file_bytes = self.file_bytes.saturating_sub(gone_bytes);
+        self.file_bytes = self.file_bytes.saturating_sub(bytes as u64 - u64::from(short_bytes(bytes)));
+    }
+
+    pub(super) fn forget_counts(&mut self) {
+        let Self { passing_file, extra_texts, bulk_for_air, .. } = std::mem::take(self);
+        *self = Self { passing_file, extra_texts, bulk_for_air, ..Self::default() };
+    }
+
+    pub(super) fn note_exemption(&mut self, key: Key, record: &Record) {
+        match record.exemption {
+            Exemption::None => {}
+            Exemption::WaitsForAir => self.bulk_for_air.0.push((key, record.fingerprint)),
+            Exemption::PassesAlone => self.passing_file = Some(record.fingerprint),
+        }
     }
 
     pub(super) fn shrink(&mut self) {
@@ -420,11 +426,6 @@ impl<D: Disk> Custody<D> {
         held.into_iter().zip(MODEST_NEIGHBOUR_PERCENTS).all(|((count, bytes), percent)| {
             (bytes + more_bytes) * 100 < self.quota_bytes * percent && count * 100 < MAX_BUNDLES * percent
         })
-    }
-
-    /// The bytes of a sender's own bundles.
-    pub fn held_by(&self, sender: Sender) -> u64 {
-        self.held_bytes.get(&sender).copied().unwrap_or(0)
     }
 
     /// Whether a sender who also held this many more bytes would still leave room for others.

@@ -31,6 +31,9 @@ pub const BULLETIN_V1: u8 = 16;
 /// A bundle that names a node abroad or has come from there. Its header is that of version 2, and then the long part.
 const LONG_BUNDLE_V1: u8 = 17;
 
+/// A release that a mirror may have missed.
+pub const RELEASE_V1: u8 = 18;
+
 const HEADER_BYTES: usize = 29;
 /// Version 1 had an exit after the target, and a count of heirs in the deferral's place. Routes need neither now.
 const EXIT_BYTES: usize = 2;
@@ -45,6 +48,16 @@ const HAS_SENDER: u8 = 1;
 const OVERLAND: u8 = 2;
 const RETURNED: u8 = 4;
 const STANDS_ALONE: u8 = 8;
+const WAITS_FOR_AIR: u8 = 16;
+const PASSES_ALONE: u8 = 32;
+
+/// Why a bundle that was let into a crowded store does not count against other mail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exemption {
+    None,
+    WaitsForAir,
+    PassesAlone,
+}
 
 /// The start of a sender's key: too long for anyone to make a key that matches it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,6 +85,7 @@ pub struct Record {
     pub has_returned: bool,
     /// It has no sender, and no other node keeps it for repair.
     pub stands_alone: bool,
+    pub exemption: Exemption,
     pub is_first_version: bool,
 }
 
@@ -122,7 +136,9 @@ impl Record {
             flag(HAS_SENDER, self.sender.is_some())
                 | flag(OVERLAND, route.overland)
                 | flag(RETURNED, self.has_returned)
-                | flag(STANDS_ALONE, self.stands_alone),
+                | flag(STANDS_ALONE, self.stands_alone)
+                | flag(WAITS_FOR_AIR, self.exemption == Exemption::WaitsForAir)
+                | flag(PASSES_ALONE, self.exemption == Exemption::PassesAlone),
         );
         out.put_u32(self.fingerprint.0);
         // Rounded up, so that nothing expires early.
@@ -193,6 +209,11 @@ impl Record {
                 sender,
                 has_returned: flags & RETURNED != 0,
                 stands_alone: flags & STANDS_ALONE != 0,
+                exemption: match flags & (WAITS_FOR_AIR | PASSES_ALONE) {
+                    WAITS_FOR_AIR => Exemption::WaitsForAir,
+                    PASSES_ALONE => Exemption::PassesAlone,
+                    _ => Exemption::None,
+                },
                 is_first_version,
             },
             sealed,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use harbor_bundle::{Instant, Kind};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, RECORD_OVERHEAD_BYTES, Store};
-use harbor_sync::{Peer, Table};
+use harbor_sync::{Peer, Table, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::lingering::Lingering;
@@ -301,6 +301,8 @@ impl Copies {
                 self.end_return(shelf.store, ward, item);
             }
         }
+        let is_urgent =
+            heard.rows.iter().any(|(name, row)| row.as_ref().is_some_and(|row| is_emergency(*name, row)));
         let mut refused = Vec::new();
         for (name @ (item, piece), row) in heard.rows {
             match (row, self.get_mut(ward, name)) {
@@ -328,14 +330,23 @@ impl Copies {
                     }
                     for name in item.names() {
                         self.get_mut(ward, name).into_iter().for_each(|copy| copy.is_owed = true);
-                        peer.note_change(name);
+                        peer.note_change_in(
+                            if copy.is_emergency {
+                                Turn::Urgent
+                            } else if item.is_file() {
+                                Turn::Late
+                            } else {
+                                Turn::Usual
+                            },
+                            name,
+                        );
                     }
                 }
                 (None, _) => {}
             }
         }
         if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
-            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused }));
+            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused, is_urgent }));
         }
     }
 
@@ -363,7 +374,7 @@ impl Copies {
         let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
         let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
         while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
-            letters.push(ToWard { message, refused: Vec::new() });
+            letters.push(ToWard { message, refused: Vec::new(), is_urgent: false });
         }
         letters
     }

@@ -94,7 +94,7 @@ impl Guardian {
             ward.act(cx, node, &mut self.copies, deposits);
             if ward.is_reached {
                 for letter in self.copies.letters(now, &mut shelf(cx), (node, &mut ward.peer)) {
-                    post::send(cx, node, Topic::FromMirror, &letter);
+                    post::send_as(cx, node, Topic::FromMirror, letter.is_urgent, &letter);
                 }
             }
         }
@@ -162,6 +162,9 @@ impl Ward {
         let is_failing = cx.custody.store_stats().failing;
         let has_news =
             std::mem::replace(&mut self.link_changes, cx.routes.link_changes()) != self.link_changes;
+        if self.is_reached && has_news {
+            self.peer.set_pace(post::pace(cx, node));
+        }
         if self.is_reached && (self.next_meeting <= cx.now || is_failing && has_news) {
             self.next_meeting = cx.now + MEET_EVERY;
             if is_failing || copies.items(node).any(|(item, _)| matches!(item, Item::Message { .. })) {

@@ -76,6 +76,10 @@ pub struct Holder {
     pub given: BTreeMap<Original, u32>,
     /// Those of them that were given as third copies.
     thirds: BTreeSet<Original>,
+    /// The messages that were taken back, until it has heard that.
+    pub unheard: BTreeSet<Original>,
+    /// The rows of emergencies. Some may have been acknowledged.
+    urgent: VecDeque<Name>,
     /// By rank.
     bytes: [u64; 2],
     pub is_reached: bool,
@@ -98,6 +102,8 @@ impl Holder {
             peer,
             given,
             thirds: BTreeSet::new(),
+            unheard: BTreeSet::new(),
+            urgent: VecDeque::new(),
             bytes,
             is_reached: true,
             may_hold_messages: false,
@@ -143,6 +149,7 @@ impl Holder {
     }
 
     fn send(&mut self, name: Name, turn: Turn) {
+        self.urgent.extend((turn == Turn::Urgent).then_some(name));
         if name.0.is_file() { self.waiting.push_back(name) } else { self.peer.note_change_in(turn, name) }
     }
 
@@ -151,6 +158,7 @@ impl Holder {
         let item = original.item(bytes);
         self.bytes[self.rank(original) as usize] -= u64::from(bytes);
         self.thirds.remove(&original);
+        self.unheard.extend(matches!(original, Original::Message(_)).then_some(original));
         item.names().for_each(|name| self.peer.note_change(name));
         if item.is_file() {
             self.waiting.retain(|name| name.0 != item);
@@ -188,6 +196,11 @@ impl Holder {
         let Some(item) = self.given.get(&original).map(|&bytes| original.item(bytes)) else { return false };
         item.is_file() && self.waiting.iter().any(|name| name.0 == item)
             || item.names().any(|name| self.peer.owes(name))
+    }
+
+    pub fn owes_emergency(&mut self) -> bool {
+        while self.urgent.pop_front_if(|name| !self.peer.owes(*name)).is_some() {}
+        !self.urgent.is_empty()
     }
 
     pub fn has_messages(&self) -> bool {

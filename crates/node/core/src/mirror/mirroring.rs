@@ -15,9 +15,10 @@ use super::holders::{Holder, Original, SHUNNING, View, is_far};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
+use super::ties;
 use crate::apps::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Rank, Tag, is_file};
+use crate::custody::{Entry, Fingerprint, Place, Rank, Release, Tag, is_file};
 use crate::post::{self, Topic};
 use crate::transit::journey;
 
@@ -26,6 +27,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// A text and a file that are leaving by IP, or being delivered, get no copy if that is over by then. No "saved" waits for a
 /// third copy, so that has as long as a file.
 const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
+
+/// A sound holder has heard of a release by then.
+const HEARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Mirroring {
@@ -43,6 +47,8 @@ pub struct Mirroring {
     unsaid: VecDeque<(Instant, AppId, BundleId)>,
     /// Acknowledgements of what has come back, which wait for the disk.
     acknowledgements: Vec<(Mark, NodeId, Message<Name>)>,
+    /// Releases that a holder has yet to hear of, by when they are written down.
+    unheard: VecDeque<(Instant, Release)>,
     file: Option<(Item, Bytes)>,
     damaged_records: u64,
     pub folder: Option<FolderPost>,
@@ -68,6 +74,7 @@ impl Mirroring {
         letters.extend(from_folder.filter_map(|letter| Some((cx.me, postcard::from_bytes(&letter).ok()?))));
         letters.into_iter().for_each(|(node, letter)| self.hear(cx, apps, node, letter));
         self.take_changes(cx, apps);
+        self.review_releases(cx);
         self.write(cx, apps);
     }
 
@@ -77,6 +84,7 @@ impl Mirroring {
             self.leaving.first().map(|it| it.0),
             self.next_search,
             self.next_meeting,
+            self.unheard.front().map(|it| it.0),
             self.unsaid.front().map(|it| it.0),
         ];
         peers.chain(timers.into_iter().flatten()).min()
@@ -128,11 +136,17 @@ impl Mirroring {
         for (&node, holder) in &mut self.holders {
             if !std::mem::replace(&mut holder.is_reached, cx.routes.reaches(node)) && holder.is_reached {
                 holder.peer = new_peer(cx, node, !holder.given.is_empty());
+                holder.unheard.clear();
             }
         }
         // A holder may lose its disk and be back so fast that it is never seen out of reach.
         if std::mem::replace(&mut self.link_changes, cx.routes.link_changes()) != self.link_changes {
             self.next_meeting.get_or_insert(cx.now + LINKS_WAIT);
+            for (&node, holder) in &mut self.holders {
+                if holder.is_reached && node != cx.me {
+                    holder.peer.set_pace(post::pace(cx, node));
+                }
+            }
         }
         if self.next_meeting.take_if(|due| *due <= cx.now).is_some() {
             let linked = self
@@ -193,6 +207,22 @@ impl Mirroring {
         }
         apps.deposits.take_changes().into_iter().for_each(|id| self.place(cx, apps, Original::Roster(id)));
         apps.desks.take_changes().into_iter().for_each(|it| self.place(cx, apps, Original::Call(it)));
+    }
+
+    fn review_releases<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.unheard.extend(cx.custody.take_releases().into_iter().map(|it| (cx.now + HEARING, it)));
+        while let Some(&(due, release)) = self.unheard.front() {
+            let is_unheard =
+                self.holders.values().any(|it| it.unheard.contains(&Original::Message(release.tag)));
+            if is_unheard && cx.now < due {
+                return;
+            }
+            if is_unheard || release.is_from_before_start && ties::may_have_unmet_holder(cx) {
+                cx.custody.remember(release);
+            }
+            self.unheard.pop_front();
+        }
+        self.unheard.shrink_to(64);
     }
 
     fn put_off<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, entry: &Entry) {
@@ -269,6 +299,9 @@ impl Mirroring {
         }
         self.acknowledgements.extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it)));
 
+        for original in heard.confirmed.iter().filter_map(|name| Original::of(name.0)) {
+            holder.unheard.remove(&original);
+        }
         let confirmed = heard.confirmed.into_iter().filter(|&(item, _)| holder.is_given(item));
         let safe = confirmed.filter_map(|(item, _)| Original::of(item)).filter(|&it| !holder.owes(it));
         // A node that is cut off may outlive this machine, which the second folder would not.
@@ -311,11 +344,12 @@ impl Mirroring {
         self.file.take_if(|_| self.holders.values().all(takes_none));
         for (node, message) in letters {
             let letter = ToHolder { run: cx.ties.run, message };
+            let is_urgent = self.holder(cx, node).owes_emergency();
             match &mut self.folder {
                 Some(folder) if node == cx.me => {
                     folder.outgoing.push_back(post::encode(&(cx.custody.quota_bytes(), letter)))
                 }
-                _ => post::send(cx, node, Topic::ToMirror, &letter),
+                _ => post::send_as(cx, node, Topic::ToMirror, is_urgent, &letter),
             }
         }
     }

@@ -78,6 +78,7 @@ fn restore<D: Disk>(cx: &mut Context<D>, record: Record) -> bool {
             cx.custody.take_over(cx.now, bundle, rank)
         }
         Some((key, _)) => Some(key),
+        None if cx.custody.was_released(id) => return true,
         None => {
             let record =
                 Record { sender, has_returned, stands_alone, ..cx.custody.record_of(cx.now, id, bundle) };

@@ -71,6 +71,9 @@ pub struct ToWard {
     pub message: Message<Name>,
     /// What the holder had no room for, of the batch that this acknowledges.
     pub refused: Vec<Item>,
+    /// It answers for an emergency.
+    #[serde(skip)]
+    pub is_urgent: bool,
 }
 
 /// The most that copies of one rank may take of a store with this quota, with one more text or file. Second copies have
@@ -107,19 +110,9 @@ pub fn crossing<D>(cx: &mut Context<D>, node: NodeId, bytes: usize) -> Duration 
 
 /// One side of a sync with a node that has just come within reach. Whichever side has any rows asks to compare.
 pub fn new_peer<D>(cx: &mut Context<D>, node: NodeId, compares: bool) -> Peer<Name> {
-    let mut peer = Peer::new(cx.ties.draw(), pace(cx, node));
+    let mut peer = Peer::new(cx.ties.draw(), crate::post::pace(cx, node));
     if compares {
         peer.meet();
     }
     peer
-}
-
-/// A slow link gets little at a time, and long to answer.
-fn pace<D>(cx: &mut Context<D>, node: NodeId) -> Pace {
-    let crossing = crossing(cx, node, PIECE_BYTES);
-    if crossing <= Pace::LINK.first_wait / 8 {
-        return Pace::LINK;
-    }
-    let first_wait = Pace::LINK.first_wait + 4 * crossing;
-    Pace { message_bytes: 1024, most_under_way: 2, first_wait, longest_wait: 8 * first_wait }
 }

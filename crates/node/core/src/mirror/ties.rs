@@ -26,6 +26,8 @@ const FIRST_VOUCH: Duration = Duration::from_secs(10);
 const TERMS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(3600)];
 /// By then its mirror has long acted.
 const NOTE_LIFE: Duration = Duration::from_secs(120);
+/// By then a node that has started has compared tables with the holders that are in reach.
+const FIRST_MEETINGS: Duration = Duration::from_secs(60);
 /// Of the nodes that could be the mirror, only so many are tried.
 const MOST_CANDIDATES: usize = 4;
 
@@ -217,11 +219,26 @@ pub fn drive<D: Disk>(cx: &mut Context<D>) {
     due.into_iter().for_each(|(mirror, term)| vouch(cx, mirror, term));
 }
 
+/// Whether a node that could have been the mirror before the start may have yet to hand back what it has.
+pub fn may_have_unmet_holder<D>(cx: &Context<D>) -> bool {
+    let (graph, neighbours) = (cx.routes.graph(), neighbours(cx, cx.me));
+    let heirs = graph.plan().heirs(cx.me).iter().filter(|&&heir| !self::neighbours(cx, heir).is_empty());
+    !neighbours.is_empty()
+        && (cx.now - cx.custody.clock.boot < FIRST_MEETINGS
+            || heirs.chain(&neighbours).any(|&node| node != cx.me && !cx.routes.reaches(node)))
+}
+
+/// By link.
+fn neighbours<D>(cx: &Context<D>, node: NodeId) -> Vec<NodeId> {
+    let graph = cx.routes.graph();
+    let links = graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port));
+    links.flat_map(|&port| &graph.segment(port).members).copied().filter(|&it| it != node).collect()
+}
+
 fn candidates<D>(cx: &mut Context<D>) -> Vec<NodeId> {
     let (graph, me) = (cx.routes.graph().clone(), cx.me);
-    let links = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
-    let mut neighbours = Vec::from_iter(links.flat_map(|&port| &graph.segment(port).members).copied());
-    neighbours.retain(|&node| node != me && cx.routes.reaches(node));
+    let mut neighbours = neighbours(cx, me);
+    neighbours.retain(|&node| cx.routes.reaches(node));
     if neighbours.is_empty() {
         return neighbours;
     }

@@ -132,6 +132,17 @@ impl Directory {
         }
     }
 
+    /// Those who had no room on disk get it now, if there is more.
+    pub fn set_quota<D: Disk>(&mut self, store: &mut Store<D>, [before, after]: [u64; 2]) {
+        let [before, after] = [before, after].map(|bytes| (bytes / QUOTA_BYTES_EACH) as i64);
+        (self.records_left, self.own_records) = (self.records_left + after - before, after / 2);
+        let unwritten = self.residents.iter().filter(|(_, it)| after > before && it.record.is_none());
+        for (id, home, is_ward) in Vec::from_iter(unwritten.map(|(&id, it)| (id, it.home, it.is_ward))) {
+            self.update(store, id, home, |_| {});
+            is_ward.then(|| self.keep_as_heir(store, id));
+        }
+    }
+
     /// Takes up a record at the start. `None` if it is not a resident's. Otherwise, the key of a record
     /// that this one makes needless, if any: a crash can bring back one that had been removed.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> Option<Option<Key>> {

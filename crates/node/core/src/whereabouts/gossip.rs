@@ -41,6 +41,8 @@ pub enum Message {
     /// Gossip covers no more than this.
     Breadth(u8),
     Inquiry(Address, Inquiry),
+    /// Its sender has released it.
+    Needless(Address, harbor_bundle::BundleId),
 }
 
 #[derive(Default)]
@@ -110,7 +112,7 @@ impl Message {
         let (errand, is_urgent) = match self {
             Self::Post(to, letter) => (letter.errand(to.node), to.is_urgent()),
             Self::Register(..) => (Errand::Registers, false),
-            Self::Release(..) | Self::Inquiry(..) => (Errand::Word, false),
+            Self::Release(..) | Self::Needless(..) | Self::Inquiry(..) => (Errand::Word, false),
             Self::Digest(_) | Self::Notes(_) | Self::Batch(..) | Self::Parts(_) | Self::Breadth(_) => {
                 (Errand::Gossip, false)
             }
@@ -173,6 +175,7 @@ impl Whereabouts {
             Ok(Message::Inquiry(to, inquiry)) => to.send(cx, |to| Message::Inquiry(to, inquiry)),
             Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
+            Ok(Message::Needless(to, id)) => super::releases::drop_needless(cx, to, id),
             Ok(Message::Register(to, word)) if to.node == cx.me => self.hear_register(cx, word),
             Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
             Ok(Message::Post(to, letter)) if to.node == cx.me => post::deliver(cx, letter),

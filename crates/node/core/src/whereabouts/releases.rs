@@ -3,16 +3,16 @@
 //! Each of those keeps its copy for repair, as a move is no proof that any other node has one. The word goes only by IP,
 //! and only once: to the node that they came from, and to their home, which knows the others. A copy that it misses costs room and some repairs until it expires.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_bundle::{BundleId, Mailbox};
+use harbor_bundle::{BundleId, Call, Mailbox};
 use harbor_region::NodeId;
-use harbor_store::Disk;
+use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
 use super::gossip::Message;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Sender};
+use crate::custody::{Entry, Place, Record, Role, Sender};
 use crate::post::Address;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +21,39 @@ pub struct Release {
     id: BundleId,
     /// A key may name a different home at each node, so what one home has passed on, no other does.
     is_from_home: bool,
+}
+
+/// Drops a bundle at its origin. If its home is out of reach or failing, copies wait on the way there, and a stick or another
+/// node has delivered it. So those are told too.
+pub fn end<D: Disk>(cx: &mut Context<D>, key: Key, id: BundleId, record: &Record) {
+    let Some(entry) = cx.custody.index.get(key) else { return };
+    if entry.role == Role::OwnMessage && is_held_up(cx, &entry) && cx.custody.is_for_repair(key) {
+        for node in BTreeSet::from([entry.course.target, entry.to.home]) {
+            (node != cx.me).then(|| Address::of(node).send(cx, |to| Message::Needless(to, id)));
+        }
+    }
+    cx.changes.receipted.push(entry);
+    cx.custody.release(key, id, record);
+}
+
+/// Each node on the word's way drops the copies that it can't bring to their home. A call ends only by its marks.
+pub(super) fn drop_needless<D: Disk>(cx: &mut Context<D>, to: Address, id: BundleId) {
+    let waits = |entry: &Entry| entry.role == Role::Transit && !matches!(entry.place, Place::Kept(_));
+    while let Some((key, record)) = cx.custody.find(id, waits)
+        && Call::of(&record.bundle.envelope).is_none()
+        && is_held_up(cx, &record.entry())
+    {
+        cx.tally.count("released_on_the_way");
+        cx.custody.discard(key);
+    }
+    if to.node != cx.me {
+        to.send(cx, |to| Message::Needless(to, id));
+    }
+}
+
+fn is_held_up<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    let home = entry.to.home;
+    home != cx.me && !home.is_abroad() && (!cx.routes.reaches(home) || cx.routes.is_ailing(home))
 }
 
 /// Tells the node that the sender came here from, and their home.

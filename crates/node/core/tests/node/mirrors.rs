@@ -1,5 +1,6 @@
 //! A saved message outlives the loss of one disk.
 
+mod accounts;
 mod second_copies;
 
 use harbor_bundle::app::{ToApp, ToNode};

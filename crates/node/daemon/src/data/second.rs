@@ -16,11 +16,13 @@ use harbor_bundle::Instant;
 use harbor_stack::{Input, SecondFolder};
 use harbor_store::FileDisk;
 use rustix::fs::Access;
+use tokio::sync::watch;
 
 use super::editions::Editions;
 use super::memory::is_forgetful;
 use super::outpost::{Outpost, resolve};
 use crate::event::{Event, Events};
+use crate::problems::{Concern, Problems};
 use crate::setup::Setup;
 
 /// Between tries of a folder that has failed. It doubles, and begins short as the node's last life may still hold the lock.
@@ -31,7 +33,12 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 const QUEUED_LETTERS: usize = 256;
 
 /// Dropping it ends the thread.
-pub(crate) struct Second(SyncSender<Bytes>);
+pub(crate) struct Second {
+    letters: SyncSender<Bytes>,
+    /// Why there is no folder, once several tries have failed.
+    failure: watch::Receiver<Option<String>>,
+    concern: Concern,
+}
 
 struct Keeper {
     data: PathBuf,
@@ -41,10 +48,11 @@ struct Keeper {
     quota_bytes: u64,
     letters: Receiver<Bytes>,
     events: Events,
+    failure: watch::Sender<Option<String>>,
 }
 
 impl Second {
-    pub fn spawn(setup: &Setup, events: Events) -> std::io::Result<Self> {
+    pub fn spawn(setup: &Setup, events: Events, problems: &Problems) -> std::io::Result<Self> {
         let (sender, letters) = sync_channel(QUEUED_LETTERS);
         let keeper = Keeper {
             data: setup.config.data.clone(),
@@ -53,13 +61,23 @@ impl Second {
             quota_bytes: setup.plan.region.node(setup.id).storage_bytes,
             letters,
             events,
+            failure: watch::Sender::new(None),
         };
+        let failure = keeper.failure.subscribe();
         std::thread::Builder::new().name("second folder".into()).spawn(move || keeper.run())?;
-        Ok(Self(sender))
+        Ok(Self { letters: sender, failure, concern: problems.concern("copy", "second folder") })
+    }
+
+    /// A node that has a mirror does without the folder.
+    pub fn review(&self, has_mirror: bool) {
+        match self.failure.borrow().as_ref().filter(|_| !has_mirror) {
+            Some(cause) => self.concern.raise(format_args!("saved mail has only one copy: {cause}")),
+            None => self.concern.clear(),
+        }
     }
 
     pub fn send(&self, letter: Bytes) {
-        let _ = self.0.try_send(letter);
+        let _ = self.letters.try_send(letter);
     }
 }
 
@@ -70,6 +88,9 @@ impl Keeper {
             let wait = pause.fail();
             if wait < pause.wait() && pause.is_longest() {
                 tracing::warn!(error = format!("{error:#}"), "cannot keep a second folder");
+            }
+            if pause.is_longest() {
+                self.failure.send_replace(Some(format!("{error:#}")));
             }
             if self.letters.recv_timeout(wait) == Err(RecvTimeoutError::Disconnected) {
                 return;
@@ -91,6 +112,9 @@ impl Keeper {
                 store.handle_sync(now_ms(), true);
             }
             ensure!(!store.stats().failing, "a write has failed");
+            if opened.elapsed() >= LOOK_EVERY {
+                self.failure.send_replace(None);
+            }
             for letter in folder.poll_letters(now()) {
                 let _ = self.events.blocking_send(Event::Input(Input::SecondFolder(letter)));
             }

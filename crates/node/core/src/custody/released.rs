@@ -1,0 +1,112 @@
+//! Releases that a holder of copies may have missed. It would hand those messages back as lost, so they are remembered on
+//! disk until they would have expired.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use harbor_bundle::{BundleId, Instant};
+use harbor_store::{Disk, Key};
+
+use super::record::RELEASE_V1;
+use super::{Custody, Record, Role, Second, Tag};
+
+/// Past either limit, those that expire first are forgotten. They then take under 1% of the store.
+const MOST: usize = 1 << 14;
+const QUOTA_BYTES_EACH: u64 = 8192;
+
+#[derive(Clone, Copy)]
+pub struct Release {
+    pub tag: Tag,
+    /// Then any node that was ever the mirror may have a copy.
+    pub is_from_before_start: bool,
+    id: BundleId,
+    expires: Second,
+}
+
+#[derive(Default)]
+pub struct Released {
+    /// Since the mirror last looked.
+    fresh: Vec<Release>,
+    records: BTreeMap<BundleId, (Second, Key)>,
+    by_expiry: BTreeSet<(Second, Key, BundleId)>,
+}
+
+impl Released {
+    /// Takes up a record at the start. False if it is no release.
+    pub fn replay(&mut self, key: Key, record: &[u8]) -> bool {
+        let fields = record.strip_prefix(&[RELEASE_V1]).and_then(|it| postcard::from_bytes(it).ok());
+        let Some((id, expires_s)) = fields else { return false };
+        let expires = Second::default() + Duration::from_secs(expires_s);
+        self.records.insert(id, (expires, key));
+        self.by_expiry.insert((expires, key, id));
+        true
+    }
+}
+
+impl<D: Disk> Custody<D> {
+    /// Drops a bundle that its sender has finished with.
+    pub fn release(&mut self, key: Key, id: BundleId, record: &Record) {
+        if let Some(entry) = self.index.get(key).filter(|entry| entry.role == Role::OwnMessage) {
+            // One that a mirror has handed back was written later than it was first saved.
+            let is_from_before_start =
+                record.written.saturating_sub(record.bundle.age) <= self.clock.uptime_at_boot;
+            self.released.fresh.push(Release {
+                tag: Tag::of(key, &entry),
+                is_from_before_start,
+                id,
+                expires: entry.expires,
+            });
+        }
+        self.discard(key);
+    }
+
+    pub fn take_releases(&mut self) -> Vec<Release> {
+        std::mem::take(&mut self.released.fresh)
+    }
+
+    pub fn remember(&mut self, Release { id, expires, tag, .. }: Release) {
+        let record = postcard::to_extend(&(id, expires.uptime().as_secs()), vec![RELEASE_V1])
+            .expect("a release always encodes");
+        if !self.was_released(id)
+            && !self.is_origin_of(tag.fingerprint())
+            && let Ok(key) = self.store.put(&record)
+        {
+            self.released.replay(key, &record);
+        }
+    }
+
+    pub fn was_released(&self, id: BundleId) -> bool {
+        self.released.records.contains_key(&id)
+    }
+
+    /// Its sender has submitted it again.
+    pub fn undo_release(&mut self, id: BundleId) {
+        if let Some((expires, key)) = self.released.records.remove(&id) {
+            self.released.by_expiry.remove(&(expires, key, id));
+            self.store.remove(key);
+        }
+    }
+
+    pub(super) fn trim_releases(&mut self, now: Instant) {
+        let most = MOST.min((self.quota_bytes / QUOTA_BYTES_EACH) as usize);
+        while let Some(&(expires, key, id)) = self.released.by_expiry.first()
+            && (expires <= self.clock.second(now) || self.released.by_expiry.len() > most)
+        {
+            self.released.by_expiry.pop_first();
+            self.released.records.remove(&id);
+            self.store.remove(key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        let (mut released, id) = (Released::default(), BundleId(std::array::from_fn(|_| 7)));
+        assert!(released.replay(Key(3), &[&[0x12][..], &id.0, &[0xac, 0x02]].concat()));
+        assert_eq!(released.records[&id], (Second::default() + Duration::from_secs(300), Key(3)));
+    }
+}
