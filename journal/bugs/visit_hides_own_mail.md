@@ -4,8 +4,8 @@ A tester, which is a model, found it. After a call to a host, a relative's emerg
 
 **Cause.** The page showed one network, and every button and the siren went by that.
 
-**Fix.** The siren counts the unseen emergencies of every network. The buttons for her card, contacts, groups and family first go back to her own.
+**Fix.** The siren counts the unseen emergencies of every network. The buttons for her card, contacts, groups and family first go back to her own. Her own list has a row for each visit's calls.
 
 **Test.** `phones/treaty.test.js`.
 
-**Cost and what is left.** A visit's call is still in that visit's list, behind the line at the top, and is in no backup.
+**Cost and what is left.** The command `list` still needs `--visit` to show a visit's call.

@@ -74,6 +74,7 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await ana.dialog.waitFor();
   assert.doesNotMatch(await ana.page.locator("#visit").innerText(), /You are visiting/);
   await ana.page.keyboard.press("Escape");
+  await ana.page.locator("#list").getByText("We need insulin").waitFor();
 
   county.walkTo("nowhere");
   await ana.isTold(/offline/);

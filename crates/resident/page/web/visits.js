@@ -111,7 +111,7 @@ export async function callBy(way, calls) {
 onCallMoved((network, contact) => enter(network).then(() => openChat(contact)));
 
 /** @param {string} network */
-async function dispatchIn(network) {
+export async function dispatchIn(network) {
   const all = await ask("conversations", { search: "", skip: null }, network);
   return all.find(({ party }) => party === "dispatch");
 }

@@ -1,7 +1,7 @@
 // The list of conversations, with open emergencies on top, and the alarm that points to them. It also shows
 // what a search finds, and at a desk the queue and its plot.
 
-import { ask, hasStarted, status } from "../backend.js";
+import { ask, hasStarted, status, viewed } from "../backend.js";
 import { showMyCard } from "../dialogs/card.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { arrange, button, byId, coalesced, el, fill, setText, stepFocus } from "../dom.js";
@@ -10,6 +10,7 @@ import { exportLog } from "../calls/log.js";
 import { Plot, refreshPlots, showPlotDialog } from "../calls/plot.js";
 import { onRoute, openChat, openKey } from "../route.js";
 import { PAGE_ROWS } from "../types.js";
+import { dispatchIn, enter } from "../visits.js";
 import { nameOf } from "../words.js";
 import { conversationRow, drawRow, foundRow, closedRows } from "./row.js";
 
@@ -42,10 +43,21 @@ export function drawChats(rows) {
 
 export const refreshList = coalesced(async () => {
   if (!hasStarted()) return;
-  const { revision, me, desks } = status();
+  const { revision, me, desks, visits } = status();
   if (!me) return;
   const [words, minute] = [search.value.trim(), Math.floor(Date.now() / 60_000)];
-  const look = JSON.stringify([revision, me, desks, words, filter, pages, language, openKey(), minute]);
+  const look = JSON.stringify([
+    revision,
+    visits.map((it) => it.status.revision),
+    me,
+    desks,
+    words,
+    filter,
+    pages,
+    language,
+    openKey(),
+    minute,
+  ]);
   if (look === shownLook) return;
   const all = await (me.is_desk
     ? ask("queue", { section: "new", skip: 0 })
@@ -90,6 +102,7 @@ async function browse(first) {
     rows(async (skip) => (section === "new" && !skip ? first : ask("queue", { section, skip })));
   if (!status().me?.is_desk) {
     return [
+      { id: "visits", title: "", rows: viewed ? [] : await callsOfVisits() },
       {
         id: "chats",
         title: "",
@@ -111,6 +124,15 @@ async function browse(first) {
       ? { id: "new", title: t("New calls, oldest first"), rows: await queue("new") }
       : { id: "taken", title: t("Taken by others"), rows: await queue("taken") },
   ];
+}
+
+/** @returns {Promise<Row[]>} */
+async function callsOfVisits() {
+  const rows = status().visits.map(async ({ network, name }) => {
+    const calls = await dispatchIn(network);
+    return calls ? [{ ...conversationRow(calls), id: network, visit: { network, name } }] : [];
+  });
+  return (await Promise.all(rows)).flat();
 }
 
 function showFilters() {
@@ -163,7 +185,8 @@ function draw(sections) {
     opener.ariaCurrent = row.id === openKey() ? "true" : null;
     if (before?.look !== look) {
       opener.className = `row ${row.mood ?? ""} ${row.unread ? "unread" : ""}`;
-      opener.onclick = () => openChat(row.conversation.key, row.message);
+      const open = () => openChat(row.conversation.key, row.message);
+      opener.onclick = () => (row.visit ? enter(row.visit.network).then(open) : open());
       fill(opener, ...drawRow(row));
     }
     const entry = { item: before?.item ?? el("li", {}, opener), opener, look };

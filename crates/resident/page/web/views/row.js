@@ -17,6 +17,7 @@ import { avatar } from "./avatar.js";
  * @property {string} id
  * @property {Conversation} conversation
  * @property {number} [message] The one to go to
+ * @property {{network: string, name: string}} [visit] The one that has this conversation
  * @property {string} time
  * @property {string} [tag]
  * @property {string} preview
@@ -129,10 +130,14 @@ function closedRow(words) {
 }
 
 /** @param {Row} row */
-export function drawRow({ conversation, time, tag, preview, newest, place, unread, mark }) {
+export function drawRow({ conversation, visit, time, tag, preview, newest, place, unread, mark }) {
   return [
     avatar(conversation),
-    el("span", { className: "name" }, el("bdi", {}, nameOf(conversation))),
+    el(
+      "span",
+      { className: "name" },
+      el("bdi", {}, visit ? `${t("Dispatch desk")} · ${visit.name}` : nameOf(conversation)),
+    ),
     el("span", { className: "when" }, time),
     el("span", { className: "preview" }, tag && el("span", { className: "tag" }, `${tag} `), el("bdi", {}, preview)),
     unread
