@@ -8,4 +8,4 @@ A tester, which is a model, found it. An evacuee whose app had missed the treaty
 
 **Test.** `checks/bugs` has the script `renamed_host_voids_voucher`, which fails on 0.5.0. See also `only_its_own_operators_word_since_its_plan_gives_an_app_a_host` in the region's `tests/counties.rs`.
 
-**Cost and what is left.** Such a plan has version 6.
+**Cost and what is left.** The plan grows by each name.

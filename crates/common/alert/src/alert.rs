@@ -73,7 +73,7 @@ impl Source {
         self
     }
 
-    fn is_amended(&self) -> bool {
+    pub fn is_amended(&self) -> bool {
         self.references.ends_with(&[self.name; 2])
     }
 

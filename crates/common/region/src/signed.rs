@@ -1,8 +1,8 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
 //! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, any
-//! revocations of nodes, any former alerters and names, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
-//! earlier operators' keys and any lifetime and treaties, and then the operator's Ed25519 signature over all of that.
+//! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
+//! earlier operators' keys, any lifetime and treaties and anything [`Former`], and then the operator's Ed25519 signature over all of that.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -17,10 +17,11 @@ use crate::{Channel, FileError, Link, Node, NodeId, NodeKeys, Plan, Region, Succ
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
 /// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
-/// the [`Past`], version 5 its revocations, the lifetime and treaties, and version 6 what is [`Former`]. All are read.
-const VERSION: u8 = 6;
-const VERSION_WITHOUT_FORMER: u8 = 5;
+/// the [`Past`], and version 5 its revocations, the lifetime and treaties. All are read.
+const VERSION: u8 = 5;
 const VERSION_WITHOUT_REVOCATIONS: u8 = 4;
+/// That last part has a version of its own. Release 0.5.0 passes over it, and so goes on taking plans and their alerters.
+const FORMER_VERSION: u8 = 1;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
 
@@ -93,15 +94,12 @@ impl OperatorKey {
         let Succession { founder, handovers } = &plan.succession;
         let header = |version| [&MAGIC[..], &[version], &founder.unwrap_or(self.id()).0].concat();
         let Region { lifetime_days, treaties, .. } = &plan.region;
-        let extras = (lifetime_days.is_some() || treaties.is_some()).then_some((lifetime_days, treaties));
+        let former = Some(&plan.former).filter(|&former| *former != Former::default());
+        let extras = (lifetime_days.is_some() || treaties.is_some() || former.is_some())
+            .then_some((lifetime_days, treaties));
         let header = match plan.past.revocations.is_empty() && extras.is_none() {
-            _ if plan.former != Former::default() => {
-                postcard::to_extend(&(handovers, &plan.past.revocations, &plan.former), header(VERSION))
-            }
             true => postcard::to_extend(handovers, header(VERSION_WITHOUT_REVOCATIONS)),
-            false => {
-                postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION_WITHOUT_FORMER))
-            }
+            false => postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION)),
         };
         let dispatch = self.dispatch_for(plan);
         let body = (plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
@@ -109,6 +107,10 @@ impl OperatorKey {
             None if dispatch.bridges.is_empty() => postcard::to_extend(&body, header),
             None => postcard::to_extend(&(body, &dispatch.bridges), header),
             Some(extras) => postcard::to_extend(&(body, &dispatch.bridges, extras), header),
+        });
+        let encoded = encoded.and_then(|bytes| match former {
+            Some(it) => postcard::to_extend(&(FORMER_VERSION, it), bytes),
+            None => Ok(bytes),
         });
         let mut bytes = encoded.expect("a plan holds only types that postcard encodes");
         bytes.extend(self.signing.sign(&bytes).to_bytes());
@@ -121,7 +123,6 @@ struct Verified<'a> {
     version: u8,
     succession: Succession,
     revocations: BTreeSet<(NodeId, Option<u32>)>,
-    former: Former,
     body: &'a [u8],
 }
 
@@ -139,11 +140,7 @@ impl<'a> Verified<'a> {
             ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
             _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
         };
-        let (former, body) = match version {
-            ..=VERSION_WITHOUT_FORMER => (Former::default(), body),
-            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
-        };
-        Ok(Self { version, succession, revocations, former, body })
+        Ok(Self { version, succession, revocations, body })
     }
 }
 
@@ -174,7 +171,8 @@ impl Plan {
 
     /// `founder` is the region's first key. Signatures are checked before the region is decoded.
     pub fn open(bytes: &[u8], founder: &OperatorId) -> Result<Self, PlanError> {
-        let Verified { version, succession, revocations, former, body } = Verified::of(bytes, founder)?;
+        let Verified { version, succession, revocations, body } = Verified::of(bytes, founder)?;
+        let mut former = Former::default();
         let with_defaults = |old| (old, Past::default(), Dispatch::default());
         let ((serial, region, keys), past, dispatch) = match version {
             1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
@@ -184,8 +182,11 @@ impl Plan {
                 let (bridges, rest) =
                     if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
                 let (serial, region, keys): (_, Region, _) = old;
-                let (lifetime_days, treaties) =
-                    if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
+                let ((lifetime_days, treaties), rest) =
+                    if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
+                if let [FORMER_VERSION, rest @ ..] = rest {
+                    former = postcard::from_bytes(rest)?;
+                }
                 let region = Region { lifetime_days, treaties, ..region };
                 Ok(((serial, region, keys), past, Dispatch::with_bridges(dispatch, bridges)))
             }),

@@ -124,9 +124,9 @@ fn only_its_own_operators_word_since_its_plan_gives_an_app_a_host() {
 }
 
 #[test]
-fn a_version_6_plan_opens_with_its_former_alerter() {
-    let signed = include_bytes!("version-6.plan");
+fn a_plan_opens_with_its_former_alerter() {
+    let signed = include_bytes!("version-5-former.plan");
     let plan = Plan::open(signed, &harbor_region::OperatorId::claimed_by(signed).unwrap()).unwrap();
-    assert_eq!((signed[8], plan.region.alerters.len()), (6, 0));
+    assert_eq!((signed[8], plan.region.alerters.len()), (5, 0));
     assert_eq!(Vec::from_iter(plan.alert_signers().map(|it| (&*it.name, it.key))), [("Olga", [5; 32])]);
 }

@@ -71,8 +71,8 @@ pub struct Alerts {
     ledger: Ledger<Held>,
     /// The keys whose alerts hold, each with how much of its two allowances was in use at some time.
     keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
-    /// Those of them that may issue more.
-    listed: Vec<ResidentKey>,
+    /// Those of them that the plan has left out, and the Unix time at which it did.
+    left: BTreeMap<ResidentKey, u64>,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
 }
@@ -82,7 +82,7 @@ impl Alerts {
         let mut alerts = Self {
             ledger: Ledger::default(),
             keys: BTreeMap::new(),
-            listed: Vec::new(),
+            left: BTreeMap::new(),
             saved_at: Instant::ZERO,
         };
         alerts.follow(plan, &mut VecDeque::new());
@@ -90,9 +90,9 @@ impl Alerts {
     }
 
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
-        self.listed = plan.region.alerters.iter().map(|alerter| ResidentKey(alerter.key)).collect();
         let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
         self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
+        self.left = self.keys.keys().filter_map(|&key| Some((key, plan.alerter_left_s(&key.0)?))).collect();
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
         revoked.iter().for_each(|(alert, _)| self.review(alert.line));
@@ -109,7 +109,14 @@ impl Alerts {
     }
 
     pub fn lists(&self, alerter: &ResidentKey) -> bool {
-        self.listed.contains(alerter)
+        self.keys.contains_key(alerter) && !self.left.contains_key(alerter)
+    }
+
+    /// A node that has missed a plan may take a new warning from someone whom that has left out.
+    pub fn is_begun_too_late(&self, alert: &Signed) -> bool {
+        let is_late =
+            self.left.get(&alert.thread.key).is_some_and(|&left_s| left_s <= alert.thread.begun_s.into());
+        is_late && alert.alert().warning.is_some()
     }
 
     pub fn open(&self, bytes: Bytes) -> Result<Signed, Rejection> {

@@ -119,7 +119,10 @@ impl Shelf {
         let id = bulletin.id;
         let taken = match bulletin.unpack().ok_or(Rejection::Damaged)? {
             Content::Alert(bytes) => {
-                self.alerts.open(bytes).and_then(|signed| self.take_alert(now, signed, bulletin))
+                self.alerts.open(bytes).and_then(|signed| match self.alerts.is_begun_too_late(&signed) {
+                    true => Err(Rejection::Stale),
+                    false => self.take_alert(now, signed, bulletin),
+                })
             }
             Content::Plan(delta) => self.plans.apply(&delta).and_then(|signed| self.take_plan(now, signed)),
         };

@@ -42,6 +42,9 @@ pub(super) fn overrule(
     keep.iter().try_for_each(|name| draft.adopt(doubted, name))?;
     let mut plan = base.amended(draft.region, draft.keys);
     plan.succession = doubted.succession.clone();
+    plan.retain_former_alerters(|it| {
+        own.is_some() || roll.is_some_and(|roll| roll.alerters.contains(&it.key))
+    });
     // Only `keep` takes a key of the folder's own away, and so vouches for its revocation.
     let dropped = Vec::from_iter(own.iter().flat_map(|own| own.trusted_beyond(&plan)));
     dropped.iter().filter(|it| doubted.voids(it)).for_each(|it| plan.retire(it.role, it.key));

@@ -339,3 +339,35 @@ fn known_issue_a_colleague_hears_nothing_of_a_cancel_that_only_narrows_an_alert(
     hear(ana, &dev.issued());
     assert!(warnings(ana).is_empty(), "the south is warned again");
 }
+
+#[test]
+fn files_for_two_parts_of_a_warning_both_hold_though_they_were_opened_across_a_cut() {
+    for (kind, [first, second]) in
+        ["Update", "Cancel"].into_iter().flat_map(|it| [(it, [SOUTH, NORTH]), (it, [NORTH, SOUTH])])
+    {
+        let mut apps = office();
+        assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
+        spread(&mut apps);
+        for (who, part) in [first, second].into_iter().enumerate() {
+            assert!(issue(
+                &mut apps[who],
+                (kind, 2 + who as u32),
+                1,
+                &[(if part == SOUTH { "South" } else { "North" }, part)]
+            ));
+        }
+        spread(&mut apps);
+        let news =
+            if kind == "Update" { (AlertState::Current, "South") } else { (AlertState::Cancelled, "Flood") };
+        assert_eq!(apps[2].news(), [news]);
+    }
+}
+
+#[test]
+fn a_twin_that_comes_after_the_cancellation_does_not_sound() {
+    let [mut maria, mut dev, mut ana] = office();
+    assert!([&mut maria, &mut dev].into_iter().all(|app| issue(app, ("Alert", 1), 0, &[("Flood", COAST)])));
+    maria.ask(Command::CancelAlert { thread: maria.engine.status().alerts[0].thread }).unwrap();
+    [maria, dev].iter_mut().for_each(|app| hear(&mut ana, &app.issued()));
+    assert_eq!(ana.news(), [(AlertState::Cancelled, "Flood")]);
+}

@@ -18,11 +18,20 @@ impl KnownAlert {
             new.texts.is_some()
                 || [(None, None), (old.shapes, old.places)].contains(&(new.shapes, new.places))
         };
+        let area = |it: &Self| it.last_warning.as_ref().map(|warning| warning.area.clone());
+        let is_revised_twin = |new: &Source, old: &Source| {
+            (new.name, new.sent_s) == (old.name, old.sent_s)
+                && new.is_amended()
+                && !old.is_amended()
+                && area(self) == area(other)
+        };
         self.is_here
             && self.standing != AlertStanding::Withdrawn
             && other.standing.is_in_force()
             && is_test(self) == is_test(other)
-            && sources().is_some_and(|(new, old)| new.replaces(&old) && is_whole(&new, &old))
+            && sources().is_some_and(|(new, old)| {
+                new.replaces(&old) && is_whole(&new, &old) || is_revised_twin(&new, &old)
+            })
     }
 
     /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.
@@ -56,6 +65,16 @@ impl<S: Storage> Client<S> {
     pub(super) fn head(&self, line: Line) -> Option<&(Signed, Note)> {
         let versions = self.alerts.ledger.iter().filter(|(it, _)| it.line == line && !self.is_replaced(it));
         versions.max_by_key(|(signed, _)| self.is_valid(signed))
+    }
+
+    /// This app's own warnings that would be in force, but for a colleague's version.
+    pub fn displaced_alerts(&self, now: Instant) -> impl Iterator<Item = KnownAlert> {
+        let own = self
+            .alerts
+            .ledger
+            .iter()
+            .filter(|(it, _)| it.thread.key == self.card().key && self.is_replaced(it));
+        own.map(move |(it, note)| self.describe_alert(now, it, note)).filter(|it| it.standing.is_in_force())
     }
 
     /// The numbers of the lines that say the same as this one, and so are revised with it.

@@ -43,6 +43,15 @@ impl Standing {
         let is_warned = |&node: &_| alert.nodes.is_empty() || alert.nodes.contains(&region.node_name(node));
         Self { nodes: region.warnable().filter(is_warned).collect(), alert, start_s }
     }
+
+    /// Its words for these nodes, in a new thread that ends when it does.
+    fn again(&self, passed_s: i64, nodes: Nodes) -> Issue {
+        let start_s = passed_s.max(self.start_s.into());
+        let left_s = self.alert.expires_s.map_or(0, i64::from) - start_s;
+        let (wordings, lifetime_s) = (self.alert.wordings.clone(), left_s.max(1) as u32);
+        let part = Part { nodes, wordings, start_s, lifetime_s, is_open: false, end_s: None };
+        Issue { replaced: None, part, is_test: self.alert.is_test }
+    }
 }
 
 impl Issue {
@@ -97,6 +106,13 @@ impl Steps {
         steps
     }
 
+    /// Moves a warning to a new thread for these nodes, as `taker` has its old one for others.
+    pub fn parting(passed_s: i64, displaced: &Standing, nodes: Nodes, taker: &Standing) -> Self {
+        let replaced = Some(Standing { nodes: &nodes | &taker.nodes, ..taker.clone() });
+        let kept = Issue { replaced, ..taker.again(passed_s, taker.nodes.clone()) };
+        Self { issues: vec![displaced.again(passed_s, nodes), kept], own_issues: 1, ..Self::default() }
+    }
+
     /// Notes the incident's alerts that end or stay, and returns those that stay for fewer nodes.
     fn review(
         &mut self,
@@ -123,18 +139,7 @@ impl Steps {
             }
             self.staying.push((thread, nodes.len()));
             if nodes != standing.nodes {
-                let alert = &standing.alert;
-                let start_s = passed_s.max(standing.start_s.into());
-                let left_s = alert.expires_s.map_or(0, i64::from) - start_s;
-                let part = Part {
-                    nodes,
-                    wordings: alert.wordings.clone(),
-                    start_s,
-                    lifetime_s: left_s.max(1) as u32,
-                    is_open: false,
-                    end_s: None,
-                };
-                narrowed.push(Issue { replaced: Some(standing.clone()), part, is_test: alert.is_test });
+                narrowed.push(Issue { replaced: Some(standing.clone()), ..standing.again(passed_s, nodes) });
             }
         }
         narrowed

@@ -1,0 +1,40 @@
+"""The link between two shores is cut, and each shore's alerter opens the same CAP warning. The north's later cancels it with `alert cancel`. The link comes back.
+Right: the two threads are one alert, which stays cancelled. (CONTROL: she cancels after the link is back.)"""
+
+import time
+
+from apps import app, lines, resident, take_plan
+from calls_rig import alerts, cables, keep_apart, start
+from desks import attach
+from office import box, cap, headlines, placed_info, two_shores
+from regions import sign
+from rig import CONTROL, finish, harbor, until
+
+two_shores()
+harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
+sign(), take_plan("desk", "night")
+set_link = cables("north", "south")
+resident("nia", "north"), resident("sam", "south")
+keep_apart(north=["desk", "nia"], south=["night", "sam"])
+start("north", "south")
+attach("desk", 0), attach("night", 1), attach("nia", 2)
+WARNING = placed_info("Flood warning", "Both shores", box(43.9, 44.4))
+set_link(False), time.sleep(3)
+for who in "desk", "night":
+    assert cap("one", -30, "Alert", [], WARNING, who=who).returncode == 0
+thread = lines("desk", "alert", "list")[0]["thread"]
+time.sleep(3)
+if CONTROL:
+    set_link(True)
+    assert until(lambda: len(lines("desk", "alert", "list")) == 2, 60)
+app("desk", "alert", "cancel", thread)
+assert until(lambda: not headlines("nia"), 10)
+if not CONTROL:
+    set_link(True)
+assert until(lambda: len(lines("desk", "alert", "list")) == 2, 60)
+time.sleep(15)
+finish(
+    not headlines("nia") + headlines("sam"),
+    "the warning stays cancelled",
+    f"Nia has {alerts('nia')}, and Sam {alerts('sam')}",
+)

@@ -1,0 +1,9 @@
+# A late twin revived a cancelled warning
+
+A tester, which is a model, found it. Two alerters opened one file across a cut, and one cancelled it before the link returned.
+
+**Cause.** A revision went only to the twins that were known then.
+
+**Fix.** A reader's app hides a twin of an alert that an alerter has since revised.
+
+**Test.** The script of this name in `checks/bugs`, and `a_twin_that_comes_after_the_cancellation_does_not_sound` in the engine's `tests/alerts/colleagues.rs`.
