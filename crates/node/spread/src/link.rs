@@ -105,7 +105,7 @@ impl Link {
         self.owes_summary |= shelf.plans.serial().is_some_and(|own| summary.plan > Some(own));
         let plan = summary.plan.and_then(|serial| shelf.plans.after(serial));
         let alerts =
-            shelf.alerts.live(now).map(|held| &held.bulletin).filter(|alert| summary.lacks(alert.id));
+            shelf.alerts.in_order(now).map(|held| &held.bulletin).filter(|alert| summary.lacks(alert.id));
         for bulletin in plan.iter().chain(alerts) {
             if self.is_asked_anew(now, bulletin.id) {
                 self.offer(bulletin);
@@ -138,7 +138,7 @@ impl Link {
             return Some(Message::Clock { unix_s, is_answer: false }.encode());
         }
         if self.next_page.is_some() || std::mem::take(&mut self.owes_summary) {
-            let mut ids = Vec::from_iter(shelf.alerts.live(now).map(|held| held.bulletin.id));
+            let mut ids = Vec::from_iter(shelf.alerts.in_order(now).map(|held| held.bulletin.id));
             ids.sort_unstable();
             let (page, next) = Summary::page(shelf.plans.serial(), &ids, self.next_page, MESSAGE_BYTES);
             self.next_page = next;

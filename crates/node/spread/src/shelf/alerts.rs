@@ -139,9 +139,14 @@ impl Alerts {
         self.ledger.iter().find(|(alert, _)| alert.id == id).map(|(_, held)| held)
     }
 
-    /// Those that other nodes should have.
+    /// Those for the air, which keeps no order.
     pub fn live(&self, now: Instant) -> impl Iterator<Item = &Held> {
         self.unexpired(now).filter(|held| !held.is_replaced)
+    }
+
+    /// Those for a link or a stick, where each replaced one can follow what replaced it.
+    pub fn in_order(&self, now: Instant) -> impl Iterator<Item = &Held> {
+        self.live(now).chain(self.unexpired(now).filter(|held| held.is_replaced))
     }
 
     fn unexpired(&self, now: Instant) -> impl Iterator<Item = &Held> {

@@ -24,7 +24,7 @@ fn tag(keys: &NodeKeys, bytes: &[u8]) -> blake3::Hash {
 impl Spread {
     pub fn export(&mut self, now: Instant, keys: &NodeKeys) -> Bytes {
         let plan = self.shelf.plans.whole();
-        let all = plan.iter().chain(self.shelf.alerts.live(now).map(|held| &held.bulletin));
+        let all = plan.iter().chain(self.shelf.alerts.in_order(now).map(|held| &held.bulletin));
         let entries = Vec::from_iter(all.map(|it| (it.id, it.age(now).as_secs() as u32, &it.packed)));
         let body = postcard::to_extend(&entries, MAGIC.to_vec()).expect("a vector always has room");
         [&body, &tag(keys, &body).as_bytes()[..]].concat().into()

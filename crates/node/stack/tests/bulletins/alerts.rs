@@ -148,6 +148,24 @@ fn a_warning_that_a_colleague_has_cancelled_spreads_only_if_they_are_revoked() {
 }
 
 #[test]
+#[should_panic = "the order is missing"]
+fn known_issue_a_radio_node_that_heard_only_a_thiefs_cancellation_lacks_the_order_until_it_hears_again() {
+    let (mut region, flood) = (chain(3), alert(0, [1000, 0], Some("Leave the lower town")));
+    let mut net = Net::new(&region);
+    net.sites[2].is_deaf = true;
+    issue(&mut net, 0, &flood);
+    issue(&mut net, 1, &cancellation_of(&flood));
+    for is_deaf in [false, true] {
+        net.run(HOUR_S);
+        net.sites[2].is_deaf = is_deaf;
+    }
+    region.alerters.pop();
+    net.ask(2, BulletinRequest::Publish(sign(&region, 2)));
+    net.run(120);
+    assert!(alerts_told(&net, 2).contains(flood.bytes()), "the order is missing");
+}
+
+#[test]
 fn a_stolen_key_gets_little_air_delays_no_other_key_and_can_be_revoked() {
     let (mut region, mut rng) = (chain(3), ChaCha8Rng::seed_from_u64(1));
     let mut net = Net::new(&region);

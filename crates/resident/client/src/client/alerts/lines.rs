@@ -18,20 +18,22 @@ impl KnownAlert {
             new.texts.is_some()
                 || [(None, None), (old.shapes, old.places)].contains(&(new.shapes, new.places))
         };
-        let area = |it: &Self| it.last_warning.as_ref().map(|warning| warning.area.clone());
-        let is_revised_twin = |new: &Source, old: &Source| {
-            (new.name, new.sent_s) == (old.name, old.sent_s)
-                && new.is_amended()
-                && !old.is_amended()
-                && area(self) == area(other)
-        };
         self.is_here
             && self.standing != AlertStanding::Withdrawn
             && other.standing.is_in_force()
             && is_test(self) == is_test(other)
             && sources().is_some_and(|(new, old)| {
-                new.replaces(&old) && is_whole(&new, &old) || is_revised_twin(&new, &old)
+                new.replaces(&old) && is_whole(&new, &old) || self.is_revised_twin_of(other)
             })
+    }
+
+    /// An alerter has revised this line with no file, and had not yet heard of that twin.
+    pub fn is_revised_twin_of(&self, other: &Self) -> bool {
+        let gist = |it: &Self, is_amended| {
+            let source = it.signed.alert().extras.source.filter(|it| it.is_amended() == is_amended)?;
+            Some((source.name, source.sent_s, source.early_blocks, it.last_warning.as_ref()?.area.clone()))
+        };
+        gist(self, true).is_some_and(|own| Some(own) == gist(other, false))
     }
 
     /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.

@@ -183,9 +183,12 @@ impl<'a> Incident<'a> {
                 && !referred.iter().any(|other| other.name != it.name && replaces(other, it))
         };
         let mut line = Vec::from_iter(referred.iter().copied().filter(is_last));
-        // One that is known only from an alert names first what it has ended there.
+        // One that is known only from an alert names first what it has ended there. That is the last of its line if it
+        // names nothing after itself.
+        let is_last =
+            |it: &Name| cancellation.is_recalled && it.sent_s.is_none() && it.id == cancellation.name.id;
         let ended =
-            cancellation.references.first().filter(|it| cancellation.is_recalled && it.sent_s.is_none());
+            cancellation.references.last().filter(|it| is_last(it)).and(cancellation.references.first());
         for warning in warnings {
             if ended.is_some_and(|ended| warning.ids().any(|id| *id == ended.id))
                 || line.iter().any(|earlier| replaces(warning, earlier))

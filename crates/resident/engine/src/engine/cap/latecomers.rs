@@ -1,7 +1,7 @@
 //! Applying a file to an alert that comes after it was opened, as from another device or from across a partition.
 
 use harbor_alert::Source;
-use harbor_client::KnownAlert;
+use harbor_client::{AlertStanding, KnownAlert};
 
 use super::history::{Incident, Record};
 use super::sources::{self, Carrier};
@@ -16,6 +16,7 @@ impl Engine {
         if !self.client.as_ref().is_some_and(|it| it.is_alerter()) {
             return Ok(());
         }
+        self.cancel_late_twins()?;
         self.part_shared_threads()?;
         let (times, alerts) = (self.times_by_clocks(), self.describe_alerts(self.revisable()));
         let (in_force, mut read) =
@@ -34,6 +35,22 @@ impl Engine {
             self.resident()?.0.drive(now)?;
             read[place].seen.get_or_insert_default().push(carrier.name());
             memos::save(&self.store, &read[place])?;
+        }
+        Ok(())
+    }
+
+    fn cancel_late_twins(&mut self) -> Result<(), Problem> {
+        let (me, all) = (self.viewer()?.0.key, Vec::from_iter(self.revisable()));
+        let cancelled =
+            all.iter().filter(|it| it.standing == AlertStanding::Cancelled && it.signed.thread.key == me);
+        let is_due = |it: &&KnownAlert| {
+            it.standing.is_in_force() && cancelled.clone().any(|own| own.is_revised_twin_of(it))
+        };
+        for twin in all.iter().filter(is_due) {
+            match self.sign_alert(Some(twin.signed.line.begun_s), None) {
+                Err(problem) if problem.cause == Cause::Storage => return Err(problem),
+                _ => {}
+            }
         }
         Ok(())
     }
