@@ -57,9 +57,21 @@ pub struct Copy {
     is_owed: bool,
     was_sent_back: bool,
     /// It goes once its ward has shown that it can still read its own.
-    is_yielding: bool,
+    pub is_yielding: bool,
     pub is_emergency: bool,
     rank: Rank,
+}
+
+impl Copy {
+    /// The greatest gives way first.
+    pub fn order_of_yielding(&self, item: Item) -> impl Ord + use<> {
+        (
+            self.rank == Rank::Third,
+            !self.is_emergency && !matches!(item, Item::Call { .. }),
+            item.pieces(),
+            self.is_yielding,
+        )
+    }
 }
 
 /// What a holder can spare.
@@ -69,7 +81,8 @@ pub struct Room {
     pub quota_bytes: u64,
     /// For all copies together.
     pub limit_bytes: u64,
-    pub takes_files: bool,
+    /// For one more file.
+    pub file_bytes: u64,
 }
 
 #[derive(Default)]
@@ -94,11 +107,10 @@ pub struct Shelf<'a, D> {
 }
 
 impl<D: Disk> Shelf<'_, D> {
-    pub fn has_spare_room(&self) -> bool {
-        self.store
-            .disk()
-            .free_bytes()
-            .is_none_or(|free| free >= SPARE_BYTES + self.store.stats().unsynced_bytes)
+    /// What the disk can spare, or by how much it is short.
+    pub fn spare_bytes(&self) -> i64 {
+        let free_bytes = self.store.disk().free_bytes().unwrap_or(u64::MAX).min(1 << 62);
+        free_bytes.cast_signed() - (SPARE_BYTES + self.store.stats().unsynced_bytes).cast_signed()
     }
 }
 
@@ -138,7 +150,7 @@ impl Copies {
 
     /// Third copies leave room for second ones, files for texts, and texts for emergencies.
     fn fits(&self, room: Room, ward: NodeId, name @ (item, piece): Name, row: &[u8]) -> bool {
-        let (Room { quota_bytes, limit_bytes, takes_files }, rank) = (room, self.rank_of(ward, name, row));
+        let (Room { quota_bytes, limit_bytes, file_bytes }, rank) = (room, self.rank_of(ward, name, row));
         // A file that can't fit is refused at its first piece.
         let bytes = row.len() as u64 * u64::from(item.pieces() - 1 - piece).max(1);
         let left_bytes = match item.is_file() {
@@ -150,7 +162,7 @@ impl Copies {
         let share_bytes = rows::share_bytes(quota_bytes, rank, item.is_file())
             .min(limit_bytes.saturating_sub(for_seconds_bytes));
         self.count < rows::most_items(rank)
-            && (takes_files || !item.is_file())
+            && (bytes <= file_bytes || !item.is_file())
             && self.bytes() + bytes + left_bytes <= limit_bytes
             && self.bytes_by_rank[rank as usize] + bytes <= share_bytes
     }
@@ -174,16 +186,9 @@ impl Copies {
     }
 
     /// Those that the ward is known to have too.
-    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Rank)> {
+    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
         let run = self.runs.get(&ward).copied();
-        self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, copy)| (item, copy.rank))
-    }
-
-    pub fn is_yielding(&self, ward: NodeId, item: Item) -> bool {
-        self.held
-            .get(&ward)
-            .and_then(|held| held.range((item, 0)..).next())
-            .is_some_and(|it| it.1.is_yielding)
+        self.items(ward).filter(move |(_, copy)| Some(copy.run) == run)
     }
 
     /// Returns about how much room that will make.
@@ -317,8 +322,8 @@ impl Copies {
                     *copy = Copy { run, is_owed: false, was_sent_back: false, is_yielding: false, ..*copy }
                 }
                 (Some(row), None) => {
-                    let has_room =
-                        self.fits(room, ward, name, &row) && (!item.is_file() || shelf.has_spare_room());
+                    let file_bytes = room.file_bytes.min(shelf.spare_bytes().max(0).cast_unsigned());
+                    let has_room = self.fits(Room { file_bytes, ..room }, ward, name, &row);
                     if !(has_room && self.put(shelf, ward, run, name, &row)) {
                         refused.push(item);
                     }

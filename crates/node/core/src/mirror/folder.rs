@@ -20,6 +20,8 @@ pub struct SecondFolder<D> {
     store: Store<D>,
     copies: Copies,
     peer: Peer<Name>,
+    /// When the disk was last short.
+    waste_bytes: u64,
 }
 
 impl<D: Disk> SecondFolder<D> {
@@ -29,7 +31,7 @@ impl<D: Disk> SecondFolder<D> {
         let config = Config { quota_bytes, seed };
         let store = Store::open(disk, config, |key, record| _ = copies.replay(key, record))?;
         peer.meet();
-        Ok(Self { store, copies, peer })
+        Ok(Self { store, copies, peer, waste_bytes: 0 })
     }
 
     /// `now` counts from the opening.
@@ -37,8 +39,10 @@ impl<D: Disk> SecondFolder<D> {
         let Ok((quota_bytes, letter)) = postcard::from_bytes(letter) else { return };
         self.store.set_quota(quota_bytes);
         let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
-        let limit_bytes = if shelf.has_spare_room() { quota_bytes / 6 * 5 } else { 0 };
-        let room = Room { quota_bytes, limit_bytes, takes_files: true };
+        // What is less urgent can give way to it.
+        let has_room = shortfall_bytes(&shelf) <= self.copies.bytes();
+        let limit_bytes = if has_room { quota_bytes / 6 * 5 } else { 0 };
+        let room = Room { quota_bytes, limit_bytes, file_bytes: limit_bytes };
         self.copies.hear(now, &mut shelf, (WARD, &mut self.peer), letter, room);
     }
 
@@ -46,12 +50,17 @@ impl<D: Disk> SecondFolder<D> {
     pub fn poll_letters(&mut self, now: Instant) -> Vec<Bytes> {
         let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
         // The disk may be the store's own, which needs its last room more.
-        if !shelf.has_spare_room() {
-            let items = self.copies.spare_items(WARD).filter(|it| !self.copies.is_yielding(WARD, it.0));
-            for (item, _) in Vec::from_iter(items) {
-                self.copies.begin_yielding(WARD, item);
-                self.peer.note_change((item, 0));
-            }
+        let mut short_bytes = shortfall_bytes(&shelf);
+        let mut items = Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| short_bytes > 0));
+        items.sort_by_key(|(item, copy)| copy.order_of_yielding(*item));
+        while let Some((item, copy)) = items.pop_if(|_| short_bytes > 0) {
+            short_bytes = short_bytes.saturating_sub(self.copies.begin_yielding(WARD, item));
+            (!copy.is_yielding).then(|| self.peer.note_change((item, 0)));
+        }
+        if shelf.spare_bytes() < 0
+            && std::mem::replace(&mut self.waste_bytes, waste_bytes(&shelf)) < self.waste_bytes
+        {
+            shelf.store.want_room(shelf.store.room_bytes() + self.waste_bytes);
         }
         self.copies.letters(now, &mut shelf, (WARD, &mut self.peer)).iter().map(post::encode).collect()
     }
@@ -64,6 +73,16 @@ impl<D: Disk> SecondFolder<D> {
     pub fn store_mut(&mut self) -> &mut Store<D> {
         &mut self.store
     }
+}
+
+/// How much must go, besides what compaction is about to free.
+fn shortfall_bytes<D: Disk>(shelf: &Shelf<D>) -> u64 {
+    shelf.spare_bytes().min(0).unsigned_abs().saturating_sub(waste_bytes(shelf))
+}
+
+fn waste_bytes<D: Disk>(shelf: &Shelf<D>) -> u64 {
+    let stats = shelf.store.stats();
+    stats.file_bytes.saturating_sub(stats.live_bytes)
 }
 
 /// Each start of the node takes back or renews every copy, so no clock need outlast one.

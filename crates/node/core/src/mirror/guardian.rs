@@ -112,7 +112,7 @@ impl Guardian {
         let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());
         let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |it| (it, node)));
         let mut items = Vec::from_iter(items);
-        items.sort_by_key(|((item, rank), _)| (*rank == Rank::Third, item.pieces()));
+        items.sort_by_key(|((item, copy), _)| copy.order_of_yielding(*item));
         // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
         let mut excess_bytes = self.copies.bytes() - limit_bytes(cx, &self.copies) / 10 * 9;
         while let Some(((item, _), node)) = items.pop_if(|_| excess_bytes > 0) {
@@ -305,5 +305,9 @@ fn limit_bytes<D: Disk>(cx: &Context<D>, copies: &Copies) -> u64 {
 fn room<D: Disk>(cx: &Context<D>, copies: &Copies, takes_files: bool) -> Room {
     let takes_any = cx.custody.disk_allows(Claim::Bulk);
     let limit_bytes = if takes_any { limit_bytes(cx, copies) / 10 * 9 } else { 0 };
-    Room { quota_bytes: cx.custody.quota_bytes(), limit_bytes, takes_files }
+    Room {
+        quota_bytes: cx.custody.quota_bytes(),
+        limit_bytes,
+        file_bytes: if takes_files { limit_bytes } else { 0 },
+    }
 }

@@ -85,8 +85,8 @@ pub struct Holder {
     pub is_reached: bool,
     /// It has been given some, or has yet to hear that the last is finished.
     pub may_hold_messages: bool,
-    /// The pieces of files that wait, and those that the peer has been given.
-    waiting: VecDeque<Name>,
+    /// The pieces of files that wait, smallest file first, and those that the peer has been given.
+    waiting: BTreeSet<Name>,
     under_way: Vec<Name>,
     /// By rank, for texts and for files.
     full_until: [[Instant; 2]; 2],
@@ -150,7 +150,7 @@ impl Holder {
 
     fn send(&mut self, name: Name, turn: Turn) {
         self.urgent.extend((turn == Turn::Urgent).then_some(name));
-        if name.0.is_file() { self.waiting.push_back(name) } else { self.peer.note_change_in(turn, name) }
+        if name.0.is_file() { _ = self.waiting.insert(name) } else { self.peer.note_change_in(turn, name) }
     }
 
     pub fn take_back(&mut self, original: Original) {
@@ -203,13 +203,19 @@ impl Holder {
         !self.urgent.is_empty()
     }
 
+    pub fn waiting_bytes(&self) -> u32 {
+        (self.waiting.len() * PIECE_BYTES).try_into().unwrap_or(u32::MAX)
+    }
+
     pub fn has_messages(&self) -> bool {
         matches!(self.given.keys().next(), Some(Original::Message(_)))
     }
 
     pub fn feed_files(&mut self) {
         self.under_way.retain(|&name| self.peer.owes(name));
-        while let Some(name) = self.waiting.pop_front_if(|_| self.under_way.len() < MOST_PIECES_UNDER_WAY) {
+        while self.under_way.len() < MOST_PIECES_UNDER_WAY
+            && let Some(name) = self.waiting.pop_first()
+        {
             self.peer.note_change(name);
             self.under_way.push(name);
         }

@@ -253,7 +253,12 @@ impl Mirroring {
             .sort_by_key(|&node| (node == me, is_far(cx, node, bytes), now < self.holders[&node].slow_until));
         if let Some(&best) = choices.first() {
             self.give(cx, best, original, bytes);
-            if is_far(cx, best, bytes) && self.holders[&best].owes(original) && choices.contains(&me) {
+            let holder = &self.holders[&best];
+            if is_file(bytes.into())
+                && is_far(cx, best, bytes.max(holder.waiting_bytes()))
+                && holder.owes(original)
+                && choices.contains(&me)
+            {
                 self.give(cx, me, original, bytes);
             }
         }

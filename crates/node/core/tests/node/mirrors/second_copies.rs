@@ -183,3 +183,20 @@ fn a_second_folder_that_is_short_of_room_gives_up_only_what_the_node_can_read() 
         assert!(rig.apps[bob].copies_of(&photo) > 0 || is_shown(&mut rig, bob, 0, &photo));
     }
 }
+
+#[test]
+fn a_second_folder_gives_up_files_first_and_only_as_much_as_it_must() {
+    let mut rig = Rig::line(&[64]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 64 << 20, 1).unwrap();
+    let (ann, bob) = neighbours(&mut rig);
+    let plea = rig.post(ann, bob, Kind::Emergency);
+    let [(dan, photo), _] = [500_000, 3_000_000].map(|bytes| leave_file(&mut rig, bytes));
+    run_with(&mut rig, &mut folder, 20);
+    folder.store_mut().disk_mut().set_capacity(Some(34 << 20));
+    run_with(&mut rig, &mut folder, 100);
+    assert!(folder.store_mut().disk().size_bytes() < 2 << 20);
+    rig.wipe(0);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 20);
+    assert!(is_shown(&mut rig, bob, 0, &plea) && is_shown(&mut rig, dan, 0, &photo));
+}
