@@ -11,5 +11,3 @@
 **Tests.** The script.
 
 **Cost.** None.
-
-**What is left.** By reading, a restored folder would also take a neighbour's plan that is older than the one which the network has. Nobody has tried that.

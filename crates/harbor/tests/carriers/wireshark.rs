@@ -16,7 +16,7 @@ use crate::{attach, card, photo, rig};
 /// The direction, in the letters of text2pcap, and the bytes of one read.
 type Chunk = (char, Vec<u8>);
 
-/// Passes connections on to a server, and records the first.
+/// Passes connections on to a server, and records the first that speaks TCPCL. A node that starts first asks for a plan.
 pub struct Tap {
     pub address: SocketAddr,
     chunks: Receiver<Chunk>,
@@ -40,7 +40,9 @@ impl Tap {
         thread::spawn(move || -> Result<()> {
             let mut record = Some(record);
             for client in listener.incoming() {
-                let (client, server, record) = (client?, TcpStream::connect(server)?, record.take());
+                let (client, server, mut first) = (client?, TcpStream::connect(server)?, [0]);
+                client.peek(&mut first)?;
+                let record = record.take_if(|_| b"dtn!".starts_with(&first));
                 for (from, to, direction) in [(&client, &server, 'I'), (&server, &client, 'O')] {
                     let (from, to, record) = (from.try_clone()?, to.try_clone()?, record.clone());
                     thread::spawn(move || pump(from, to, direction, record));

@@ -202,8 +202,7 @@ fn recorded(serial: &Path) -> Option<u64> {
 #[derive(Clone)]
 pub(crate) struct Keepsake {
     data: PathBuf,
-    /// The node's key file, unless the installed plan is this one, and so a second copy of it.
-    key: Option<PathBuf>,
+    key: PathBuf,
     serial: u64,
     superseded: Option<u64>,
     basis: Option<Bytes>,
@@ -216,8 +215,15 @@ impl Keepsake {
         let (Opened { signed, plan }, superseded) =
             (chosen.running.clone(), chosen.superseded().map(|it| it.plan.serial));
         let basis = basis.map(|it| it.signed.clone());
-        let key = chosen.installed.as_ref().is_none_or(|it| it.signed != signed).then(|| config.key.clone());
-        Self { data: config.data.clone(), key, serial: plan.serial, superseded, basis, signed, operator }
+        Self {
+            data: config.data.clone(),
+            key: config.key.clone(),
+            serial: plan.serial,
+            superseded,
+            basis,
+            signed,
+            operator,
+        }
     }
 
     /// A disk that has hung must hold up neither a start nor a new plan.
@@ -238,8 +244,7 @@ impl Keepsake {
         if is_later(&spare::plan(&self.data)) {
             return Ok(());
         }
-        let keep = |key| second_plans::keep((&self.data, key), self.serial, |folder| self.write_in(folder));
-        let second = self.key.as_deref().map_or(Ok(()), keep);
+        let second = second_plans::keep((&self.data, &self.key), self.serial, |folder| self.write_in(folder));
         self.write_in(&self.data).and(second)
     }
 

@@ -140,6 +140,7 @@ fn a_length_is_read_in_the_unit_of_its_heading_or_of_the_row_below_that() {
     for (heading, units, cell, metres) in [
         ("Height (in)", "", "100", 2.54),
         ("Height in inches", "", "100", 2.54),
+        ("Height (″)", "", "100", 2.54),
         ("Height (mm)", "", "9000", 9.0),
         ("Height in m", "", "100", 100.0),
         ("Height", "", "100 in", 2.54),

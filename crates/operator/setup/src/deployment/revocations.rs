@@ -40,12 +40,25 @@ impl Deployment {
         Ok(())
     }
 
-    /// A guest that this operator has revoked never comes back. One whose treaty has only ended may.
+    /// A guest's key that is revoked here, or replaced by its county, never comes back. One whose treaty has only ended may.
     pub(super) fn void_revoked_guests<'a>(&self, next: &mut Plan, earlier: impl Iterator<Item = &'a Plan>) {
-        let is_named =
-            |guest: &&Guest| next.region.node(guest.node).revoked && self.number_of(guest.node).is_some();
-        let mut keys = Vec::from_iter(next.region.guests().iter().filter(is_named).map(|guest| guest.key));
-        for region in Vec::from_iter(earlier.map(|plan| &plan.region)).into_iter().chain([&next.region]) {
+        let earlier = Vec::from_iter(earlier);
+        // The file keeps the number of a revocation after the guest has got another key.
+        let is_new = |node, number| earlier.iter().all(|plan| !plan.has_carried_out(node, Some(number)));
+        let is_named = |Guest { node, .. }: &&Guest| {
+            next.region.node(*node).revoked
+                && self.number_of(*node).is_some_and(|number| is_new(*node, number))
+        };
+        let is_replaced = |old: &&Guest| {
+            next.region.guest(old.node).is_some_and(|new| new.name == old.name)
+                && next.peer_key(old.node).is_some_and(|&key| key != old.key)
+        };
+        let trusted = earlier
+            .iter()
+            .flat_map(|plan| plan.region.guests().iter().filter(|it| plan.peer_key(it.node).is_some()));
+        let guests = next.region.guests().iter().filter(is_named).chain(trusted.filter(is_replaced));
+        let mut keys = Vec::from_iter(guests.map(|guest| guest.key));
+        for region in earlier.iter().map(|plan| &plan.region).chain([&next.region]) {
             keys.extend(
                 self.kept_plans(region, &[]).iter().flat_map(|it| shut_out(region, &it.founder, &it.plan)),
             );

@@ -77,6 +77,7 @@ fn metres_in_last(word: &str) -> Option<f64> {
     match word {
         "in" => metres_in("inch"),
         "mm" => Some(0.001),
+        "dm" => Some(0.1),
         _ => None,
     }
 }
@@ -97,7 +98,11 @@ pub fn length(
     let own = text[number.len()..].to_lowercase();
     let typed_in = match &*own {
         "" => (heading.iter().find_map(|word| metres_in(word)))
-            .or_else(|| metres_in_last(heading.iter().rfind(|word| *word != "agl")?))
+            .or_else(|| {
+                metres_in_last(
+                    heading.iter().take_while(|word| !["agl", "above"].contains(&word.as_str())).last()?,
+                )
+            })
             .or(metres_in(unit)),
         own => metres_in(own).or(metres_in_last(own)),
     };

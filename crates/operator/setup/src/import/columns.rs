@@ -159,7 +159,7 @@ impl Header {
         });
         let (cells, name) = (Vec::from_iter(cells), self.cell(row, Column::Name));
         let is_units = (items(name).is_empty() || name.starts_with(['(', '[']))
-            && cells.iter().any(|(_, cell)| remarks::is_unit(cell))
+            && cells.iter().any(|(_, cell)| remarks::is_unit(cell) && cell.contains(char::is_alphabetic))
             && cells.iter().all(|(_, cell)| {
                 !cell.starts_with(|c: char| c.is_ascii_digit() || c == '-') || remarks::is_scaled(cell)
             });

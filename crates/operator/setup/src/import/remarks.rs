@@ -181,9 +181,10 @@ pub fn names_notation(heading: &str) -> bool {
 
 /// Whether a cell says only what its column's numbers are in.
 pub fn is_unit(cell: &str) -> bool {
-    let is_one = |word: &String| is_known(word) || is_scaled(word) || word.starts_with("db");
+    let is_one = |word: &String| is_known(word) || word.starts_with("db");
     let words = words(cell);
-    !words.is_empty() && words.iter().all(is_one) && !cell.contains(|c: char| c.is_ascii_digit())
+    let is_one = words.iter().all(is_one) || words.iter().any(|word| metres_in(word).is_some());
+    is_scaled(cell) || !words.is_empty() && is_one && !cell.contains(|c: char| c.is_ascii_digit())
 }
 
 pub fn is_scaled(heading: &str) -> bool {

@@ -154,8 +154,14 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
     let point = if places.contains(',') && !places.contains('.') { ',' } else { '.' };
     let (kind, residents) = (kind(cell(Column::Kind))?, cells::residents(cell(Column::Residents), point)?);
     let length = |column, unit, range| {
-        cells::length(cell(column), point, &remarks::words(header.heading(column)), unit, range)
-            .map_err(|cause| format!("{} {cause}", quoted(header.heading(column))))
+        cells::length(
+            cell(column),
+            point,
+            &remarks::words(&header.heading(column).replace(['"', '″'], " in ")),
+            unit,
+            range,
+        )
+        .map_err(|cause| format!("{} {cause}", quoted(header.heading(column))))
     };
     let dispatch = cell(Column::Dispatch);
     let decibels = |column, range| cells::decibels(cell(column), header.heading(column), range);
