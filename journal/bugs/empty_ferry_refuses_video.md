@@ -6,7 +6,7 @@
 
 **Cause.** Routes count on 85% of a relay's store. Past 55% a relay took a file only if it could leave at once, and a ferry's links are never up together.
 
-**Fix.** A file that is too large to wait in the store passes a node whose next hop is a closed window, under the rules for passing files: one at a time, and with room left for texts.
+**Fix.** A file that is too large to wait in the store may wait for a closed window at a node that has several, as bulk may for the radio. The first version caused [ferry_video_closes_relay](ferry_video_closes_relay.md).
 
 **Tests.** `ferries.rs` in `harbor-faults`, and the script.
 

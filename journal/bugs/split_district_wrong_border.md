@@ -12,4 +12,6 @@
 
 **Cost.** Mail for a dead node that has links to a dead border node crosses the border and comes back, up to three times.
 
-**What is left.** Mail for a third county that a split district can't pass on still rules that whole county out until it sets out afresh.
+**What failed.** We then played 1,574 random maps of two to five counties with up to three cut links, in which links still joined sender and reader. Ten failed. Two more cases now get spares: a district behind the split one, and a neighbour that only the other part borders. Choosing among a county's heirs by lot helped in none.
+
+**What is left.** Seven of those maps still fail. A trail rules out whole counties, so mail may not find a way that passes through the other part of a split county. `known_issue_mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders` shows one.

@@ -28,10 +28,10 @@ impl<D: Disk> Context<'_, D> {
         let journey = journey_of(&bundle);
         self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
             let to = bundle.envelope.to;
-            if self.can_leave(to, journey) || self.is_to_be_ferried(to, journey) {
+            if self.can_leave(to, journey) {
                 return self.custody.take_in(self.now, bundle, || true);
             }
-            if self.may_bulk_wait_for_air(&bundle, journey) {
+            if self.may_bulk_wait_for_air(&bundle, journey) || self.is_to_be_ferried(to, journey) {
                 return self.custody.take_in_bulk_to_wait(self.now, bundle);
             }
             self.may_wait_for_air(to, journey).then(|| self.custody.take_in_to_wait(self.now, bundle))?
@@ -63,6 +63,7 @@ impl<D: Disk> Context<'_, D> {
     fn is_to_be_ferried(&mut self, to: Mailbox, journey: Journey) -> bool {
         let journey = self.onward(to, journey);
         self.custody.is_too_large_to_wait(journey.sealed_bytes.into())
+            && self.routes.may_be_ferry()
             && self.routes.route(self.now, journey).is_some_and(|step| self.routes.awaits_window(step))
     }
 

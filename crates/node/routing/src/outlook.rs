@@ -44,6 +44,12 @@ impl Router {
         }
     }
 
+    /// Whether this node has several links with windows.
+    pub fn may_be_ferry(&self) -> bool {
+        let Topology { graph, me, .. } = &self.topology;
+        graph.ports_of(*me).iter().filter_map(|&port| graph.layout(port).window()).nth(1).is_some()
+    }
+
     /// Whether a way begins with a link whose window is closed.
     pub fn awaits_window(&self, step: Step) -> bool {
         self.hindrance(step.hop) == Hindrance::Window

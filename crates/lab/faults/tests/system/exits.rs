@@ -2,7 +2,7 @@
 
 use harbor_bundle::Class;
 
-use crate::story::{ANN, BOB, Story, WIFI};
+use crate::story::{ANN, BOB, FIBER, Story, WIFI};
 use crate::stranded::play_open;
 
 #[test]
@@ -31,4 +31,34 @@ fn two_nodes_of_a_channel_agree_on_the_exit() {
 #[test]
 fn two_radio_nodes_pass_no_receipt_to_and_fro() {
     play_open("215001847");
+}
+
+/// Ann writes to Bob once the first link is cut.
+fn passes(counties: &str, homes: [u16; 2], links: &[(u16, u16, &str)]) {
+    let mut story = Story::of_counties(counties, homes, links, &[]);
+    story.sever(0);
+    story.send_as(Class::Emergency, 100, [ANN, BOB], 60);
+    story.send(101, [ANN, BOB], 60);
+    story.play(200, &["unshown=0"]);
+}
+
+#[test]
+fn mail_reaches_a_district_behind_one_that_is_cut_in_two() {
+    let shut = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 86400, for_s = 5";
+    passes(
+        "abbbcd",
+        [4, 1],
+        &[(2, 3, WIFI), (1, 2, FIBER), (0, 2, WIFI), (3, 4, WIFI), (0, 4, FIBER), (1, 5, shut)],
+    );
+}
+
+#[test]
+fn mail_passes_a_county_that_is_cut_in_two_by_the_part_that_borders_its_target() {
+    passes("aabcd", [2, 4], &[(0, 1, WIFI), (1, 2, WIFI), (0, 3, FIBER), (4, 0, WIFI), (3, 1, FIBER)]);
+}
+
+#[test]
+#[should_panic(expected = "unshown is 2")]
+fn known_issue_mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders() {
+    passes("aabcd", [0, 4], &[(0, 1, WIFI), (0, 2, FIBER), (2, 1, WIFI), (1, 3, WIFI), (3, 4, WIFI)]);
 }

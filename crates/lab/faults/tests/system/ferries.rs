@@ -125,3 +125,16 @@ fn a_file_may_wait_for_a_ferry_for_as_long_as_it_lives() {
         assert_eq!(outcome.summary.drops.get("refused_too_large").copied().unwrap_or(0), refusals);
     }
 }
+
+#[test]
+fn a_video_that_waits_for_a_ferry_keeps_no_file_from_passing_its_pier() {
+    let brief = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 86400, for_s = 200";
+    for inbound in [WIFI, brief] {
+        let mut story =
+            Story::new([0, 2], &[(0, 1, inbound), (1, 2, DAILY), (1, 3, WIFI), (1, 4, WIFI)], &[]);
+        (story.region.nodes[1].storage_bytes, story.crowd) = (12 << 20, vec![3]);
+        story.send_as(Class::Bulk, 100, [ANN, BOB], 8_000_000);
+        story.send_as(Class::Bulk, 300, [CAI, ResidentId(3)], 100_000);
+        story.play(330, &["unshown=1", "refused=0"]);
+    }
+}

@@ -1,8 +1,9 @@
 //! The course of a bundle whose target is abroad, or in a part of this county that only a neighbour may reach.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Bundle, Instant, Route, Trail};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
@@ -13,6 +14,7 @@ use super::windows::Windows;
 use crate::context::Context;
 use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage};
 use crate::transit::journey;
+use crate::whereabouts::abroad::full_name;
 use crate::whereabouts::crosses_borders;
 
 /// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
@@ -169,6 +171,18 @@ fn senders_home<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, course: C
 /// For a bundle that goes to an heir, as this target has no route.
 pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
     if target.is_abroad() {
+        // This county may be in parts, of which another has the border with the home's.
+        let mut heirs = cx.routes.graph().plan().region.heirs_abroad(entry.to.home);
+        heirs.retain(|heir| !heir.is_abroad() && !is_dead_end(cx, entry));
+        for heir in heirs {
+            let name = full_name(cx, heir);
+            let doors = cx.routes.doors_to(cx.now, heir);
+            if (doors.contains(&name) || cx.routes.name_in_other_part(cx.now, heir).is_some())
+                && cx.routes.outlook(cx.now, name) == Outlook::Fast
+            {
+                send_spare_abroad(cx, key, entry, Course::to(name, Stage::Open));
+            }
+        }
         // They were dead ends for another target. The count of borders runs on, as two counties may disagree.
         (entry.trail.dead_ends, entry.trail.nearest) = Default::default();
         cx.custody.set_trail(key, entry.trail);
@@ -177,12 +191,18 @@ pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, t
     }
 }
 
+fn is_dead_end<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    cx.routes.graph().plan().region.code().is_some_and(|code| entry.trail.dead_ends.contains(&Some(code)))
+}
+
 /// The county may only be cut in two, so a spare goes round by a neighbour, unless this is one.
 fn send_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, target: NodeId) -> Option<()> {
     let code = cx.routes.graph().plan().region.code()?;
-    (!entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
+    (!is_dead_end(cx, entry)).then_some(())?;
     let doors = cx.routes.doors_to(cx.now, target);
-    for node in cx.routes.way_round(cx.now, target, entry.to.home).map_or(doors, |node| vec![node]) {
+    for node in
+        BTreeSet::from_iter(cx.routes.way_round(cx.now, target, entry.to.home).into_iter().chain(doors))
+    {
         let stage = if node.seen_from(code) == target { entry.course.stage } else { Stage::Open };
         send_spare_abroad(cx, key, entry, Course::to(node, stage))?;
     }

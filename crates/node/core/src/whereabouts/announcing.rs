@@ -154,7 +154,7 @@ impl Announcements {
     /// A home in another part of this county still takes itself for the keeper, and only a neighbour can tell it.
     fn tell_round<D>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId) {
         let doors = cx.routes.doors_to(cx.now, home);
-        for name in cx.routes.name_in_other_part(cx.now, home).map_or(doors, |name| vec![name]) {
+        for name in cx.routes.name_in_other_part(cx.now, home).into_iter().chain(doors) {
             let audience = (home, Hearer::Other(name));
             let [first, last] = [0, u8::MAX].map(|fill| (Rank::Refresh, audience, Sender([fill; 8])));
             if self.unsent.range(first..=last).nth(MAX_UNSENT_ROUND - 1).is_none()

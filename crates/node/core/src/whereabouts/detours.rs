@@ -178,18 +178,17 @@ pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Op
     let code = cx.routes.graph().plan().region.code()?;
     (entry.role != Role::Note && !entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
     for claimant in Vec::from_iter(cx.directory.claimants(entry.to)) {
-        if let Some(place) = cx.routes.name_in_other_part(cx.now, claimant.at) {
+        let place = cx.routes.name_in_other_part(cx.now, claimant.at);
+        let doors = cx.routes.doors_to(cx.now, claimant.at).into_iter().filter(|&it| Some(it) != place);
+        let sent =
+            doors.filter_map(|it| send_spare_abroad(cx, key, entry, Course::to(it, Stage::Open))).count();
+        if let Some(place) = place {
             let mut bundle = cx.custody.peek(cx.now, key).filter(|it| Call::of(&it.envelope).is_none())?;
             bundle.route.trail = entry.trail.afresh();
             cx.take_in(spare(&bundle, place))?;
             cx.tally.count("sent_round");
-        } else {
-            let doors = cx.routes.doors_to(cx.now, claimant.at).into_iter();
-            if doors.filter_map(|it| send_spare_abroad(cx, key, entry, Course::to(it, Stage::Open))).count()
-                == 0
-            {
-                continue;
-            }
+        } else if sent == 0 {
+            continue;
         }
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
     }

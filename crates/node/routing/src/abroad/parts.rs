@@ -73,9 +73,9 @@ impl Router {
     /// For a node with no route, in a district that may itself be cut in two: the full names of the nearest nodes at
     /// borders that may be in its part. One that a radio of this part should hear has probably failed, and joins nothing.
     pub fn doors_to(&mut self, now: Instant, node: NodeId) -> Vec<NodeId> {
-        if self.part(now, node).is_none_or(|part| part == Part::Beyond) || self.has_route(now, node) {
+        let Some(part) = self.part(now, node).filter(|_| !self.has_route(now, node)) else {
             return Vec::new();
-        }
+        };
         if let Some(doors) = self.parts.as_ref().and_then(|parts| parts.doors.get(&node)) {
             return doors.clone();
         }
@@ -91,7 +91,9 @@ impl Router {
             }
             let name =
                 graph.plan.region.code().filter(|_| !guests.is_empty()).map(|code| here.in_county(code));
-            doors.extend(name.filter(|&name| self.has_route(now, name)));
+            // The chart itself shows the borders of a part that is whole districts.
+            let is_hidden = part != Part::Beyond || self.part(now, here) == Some(Part::Reached);
+            doors.extend(name.filter(|&name| is_hidden && self.has_route(now, name)));
             open.extend(
                 own.into_iter().map(|it| it.0).filter(|&it| seen.insert(it) && !self.has_route(now, it)),
             );
