@@ -146,3 +146,18 @@ fn a_restored_caller_regains_a_call_under_a_key_that_her_backup_never_had() {
         (Some(Stage::Taken), vec!["the boat is here".into()])
     );
 }
+
+#[test]
+#[should_panic(expected = "it looks sent")]
+fn known_issue_a_reply_expires_for_colleagues_while_its_authors_app_is_off() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(ana);
+    county.reply(maria, "help", "walk");
+    [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
+    [QUAY, HILL].into_iter().for_each(|node| county.kill_node(node));
+    county.run_s(75 * 3600);
+    county.start(dev);
+    assert_eq!(states(&mut county, dev), [State::Expired], "it looks sent");
+}

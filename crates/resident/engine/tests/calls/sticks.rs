@@ -66,3 +66,28 @@ fn a_restored_caller_with_no_fast_way_to_her_desk_gets_her_call_back() {
     there_and_back(&mut county);
     assert_eq!(county.replies(ben), ["leave"]);
 }
+
+/// Maria closes a call that Pat shows too, and leaves the list before the stick brings him that.
+fn closed_by_one_who_has_left(is_take_carried: bool) -> Option<Stage> {
+    let (mut county, [maria, pat, ana]) = islands();
+    county.call(ana, "help");
+    county.carry(HALL, HILL);
+    county.mark(maria, "help", Mark::Taken);
+    is_take_carried.then(|| county.carry(HALL, HILL));
+    county.mark(maria, "help", Mark::Closed);
+    county.revoke(maria);
+    county.run_s(30);
+    county.carry(HALL, HILL);
+    county.stage(pat, "help")
+}
+
+#[test]
+fn the_close_of_a_known_holder_stands_after_she_has_left() {
+    assert_eq!(closed_by_one_who_has_left(true), Some(Stage::Closed));
+}
+
+#[test]
+#[should_panic(expected = "it is new")]
+fn known_issue_a_close_stands_that_is_heard_of_with_its_take_after_she_has_left() {
+    assert_eq!(closed_by_one_who_has_left(false), Some(Stage::Closed), "it is new");
+}
