@@ -32,6 +32,11 @@ impl Entry {
         self.prints.iter().any(|print| kept.read.contains(print))
     }
 
+    /// A desk that retells a letter knows only when it came, so a retold reply's rank just settles ties.
+    fn order(&self) -> (u32, &Reply) {
+        (if self.is_retold { self.reply.unix_s } else { u32::MAX }, &self.reply)
+    }
+
     fn goes_by(&self, nonce: [u8; 4]) -> bool {
         self.reply.nonce == nonce || self.sent_as == Some(nonce)
     }
@@ -46,13 +51,17 @@ impl<S: Storage> Client<S> {
             let mut add = |sent_as, reply: Reply, is_retold| {
                 let (fate, prints, fate_prints) = (Fate::Sent, Vec::new(), Vec::new());
                 let entry = entries.entry(reply.nonce).or_insert(Entry {
-                    reply,
+                    reply: reply.clone(),
                     is_retold,
                     sent_as,
                     fate,
                     prints,
                     fate_prints,
                 });
+                // A letter's age errs low.
+                if reply.unix_s < entry.reply.unix_s {
+                    entry.reply = reply;
+                }
                 entry.sent_as = entry.sent_as.or(sent_as);
                 entry.prints.push(print);
             };
@@ -71,7 +80,7 @@ impl<S: Storage> Client<S> {
                 entry.fate_prints.push(print);
             }
         }
-        entries.sort_by(|a, b| a.reply.cmp(&b.reply));
+        entries.sort_by(|a, b| a.order().cmp(&b.order()));
         entries
     }
 
@@ -84,18 +93,19 @@ impl<S: Storage> Client<S> {
         again: &[u64],
     ) -> Result<(), Error> {
         let thread = self.thread_of(&kept.call);
-        for entry @ Entry { reply, fate, .. } in &thread {
+        for (place, entry @ Entry { reply, fate, .. }) in thread.iter().enumerate() {
             let (pos, prints) = (pos_of(reply.nonce), || entry.prints.iter().chain(&entry.fate_prints));
             let is_told = prints().all(|print| kept.read.contains(print)) && !again.contains(&pos);
             if is_told || super::await_model(&reply.words).is_err() {
                 continue;
             }
             let Some(call) = self.shown_as(reply.word, twins)? else { continue };
-            let all = thread.iter().map(|it| &it.reply).chain(self.calls.replies.values());
+            let own = self.calls.replies.values().filter(|&own| entry.is_retold || own > reply);
+            let later = thread[place + 1..].iter().map(|it| &it.reply).chain(own);
             self.tell(CallEvent::Replied(Box::new(ShownReply {
                 call,
                 pos,
-                precedes: all.filter(|&it| it > reply).map(|it| pos_of(it.nonce)).collect(),
+                precedes: later.map(|it| pos_of(it.nonce)).collect(),
                 by: self.dispatcher(reply.by),
                 words: wire::words_of(reply.words.clone()),
                 age: (self.reckoned(now) - Instant::ZERO)
