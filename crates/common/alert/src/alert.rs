@@ -79,13 +79,23 @@ impl Source {
 
     /// Whether this file, in whatever thread, replaces the one that `other` stands for.
     pub fn replaces(&self, other: &Self) -> bool {
-        self.references.contains(&other.name) && self.sent_s >= other.sent_s && self.outdates(other)
+        self.references.contains(&other.name)
+            && self.sent_s >= other.sent_s
+            && self.outdates(other)
+            && !self.amends(other)
+    }
+
+    fn amends(&self, other: &Self) -> bool {
+        let file = |it: &Self| (it.name, it.sent_s, it.early_blocks);
+        self.is_amended() && file(self) == file(other)
     }
 
     /// Whether `other` stands for nothing but an earlier file. A reference counts before a date, which may be wrong.
     pub(crate) fn outdates(&self, other: &Self) -> bool {
         let refers = |from: &Self, to: &Self| from.name != to.name && from.references.contains(&to.name);
-        !other.is_amended() && !refers(other, self) && (refers(self, other) || self.sent_s > other.sent_s)
+        !other.is_amended()
+            && !refers(other, self)
+            && (self.amends(other) || refers(self, other) || self.sent_s > other.sent_s)
     }
 }
 

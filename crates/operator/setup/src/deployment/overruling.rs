@@ -62,7 +62,11 @@ pub(super) fn strangers(plan: &Plan, own: Option<&Plan>, roll: Option<&Roll>) ->
         (Some(roll), Role::Desk) => roll.desks.contains(holder.key),
         (Some(roll), Role::Alerter) => roll.alerters.contains(holder.key),
     };
-    plan.trusted().filter(|holder| !is_known(holder)).map(|holder| holder.to_string()).collect()
+    let is_doubtful =
+        |key| plan.alerter_left_s(key).is_some() && own.is_none_or(|own| own.alerter_left_s(key).is_none());
+    let former = plan.alert_signers().filter(|it| is_doubtful(&it.key));
+    let former = former.map(|it| Holder { role: Role::Alerter, name: &it.name, key: &it.key });
+    plan.trusted().chain(former).filter(|holder| !is_known(holder)).map(|holder| holder.to_string()).collect()
 }
 
 struct Draft {

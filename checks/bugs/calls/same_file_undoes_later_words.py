@@ -1,0 +1,34 @@
+"""Two alerters know of a flood warning, and their link is cut. The north's opens the office's Update, "Be ready", and then updates that alert by hand to "Leave now".
+The south's opens that same Update a little later. The link comes back. Right: a file is issued once, so "Leave now" holds. (CONTROL: the link stays up.)"""
+
+import time
+
+from apps import app, lines, resident, take_plan
+from calls_rig import alerts, cables, keep_apart, start
+from desks import attach
+from office import box, cap, headlines, placed_info, two_shores
+from regions import sign
+from rig import CONTROL, finish, harbor, until
+
+two_shores()
+harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
+sign(), take_plan("desk", "night")
+set_link = cables("north", "south")
+resident("nia", "north"), resident("sam", "south")
+keep_apart(north=["desk", "nia"], south=["night", "sam"])
+start("north", "south")
+attach("desk", 0), attach("night", 1), attach("nia", 2)
+WARNING = placed_info("Flood warning", "Both shores", box(43.9, 44.4))
+assert cap("one", -30, "Alert", [], WARNING).returncode == 0
+thread = until(lambda: lines("night", "alert", "list"), 60)[0]["thread"]
+if not CONTROL:
+    set_link(False), time.sleep(3)
+UPDATE = "two", -20, "Update", [("one", -30)], placed_info("Be ready", "Both shores", box(43.9, 44.4))
+assert cap(*UPDATE).returncode == 0
+app("desk", "alert", "send", "Leave now", "--update", thread)
+time.sleep(6)
+assert cap(*UPDATE, who="night").returncode == 0 and headlines("nia") == ["Leave now"]
+if not CONTROL:
+    set_link(True)
+until(lambda: headlines("nia") == headlines("sam"), 60), time.sleep(10)
+finish(headlines("nia") == ["Leave now"], "the order holds", f"Nia has {alerts('nia')}")
