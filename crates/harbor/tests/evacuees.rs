@@ -123,6 +123,12 @@ impl State {
     /// Their app stays open at this county's gateway.
     fn stay(&self, who: &str, county: usize) -> Result<Process> {
         let app = self.spawn(&format!("app --folder {who} --gateway {}", self.gateways[county]))?;
+        // A `status` that came first would host the app itself, which would then start again with no gateway.
+        let (socket, deadline) = (self.folder.path().join(who).join("app.sock"), Instant::now() + PATIENCE);
+        while std::os::unix::net::UnixStream::connect(&socket).is_err() {
+            ensure!(Instant::now() < deadline, "{who}'s app did not start");
+            std::thread::sleep(Duration::from_millis(20));
+        }
         self.await_output(who, "status", |status| !status.contains(r#""gateway":null"#)).and(Ok(app))
     }
 
@@ -227,6 +233,7 @@ fn a_dispatcher_at_a_host_is_told_that_calls_may_be_waiting_at_home() -> Result<
     let _running = [state.start(HILLS)?, state.stay("maria", HILLS)?];
     let output = state.attempt("maria", "calls")?;
     assert_eq!(output.status.code(), Some(6));
-    assert!(String::from_utf8(output.stderr)?.contains("in another county"));
+    let said = String::from_utf8(output.stderr)?;
+    assert!(said.contains("in another county"), "{said}");
     Ok(())
 }

@@ -243,8 +243,9 @@ fn a_colleague_issues_no_file_that_a_cancellation_has_ended() {
         spread(&mut apps);
         issue(&mut apps[1], ("Update", 2), 1, &[("Leave now", COAST)]);
         issue(&mut apps[1], ("Alert", 1), 0, &[("Flood", COAST)]);
-        spread(&mut apps);
-        assert!(warnings(&apps[2]).is_empty(), "{cleared:?}");
+        let [_, dev, ana] = &mut apps;
+        hear(ana, &dev.issued());
+        assert!(warnings(ana).is_empty(), "{cleared:?}");
     }
 }
 
