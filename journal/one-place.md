@@ -19,4 +19,4 @@ A stored place brings a fault of its own. A call that is made on the road waits 
 
 Two counties' desks may get one call, as a host also carries the first copy home. One that waits for a host that she has left is given up once a desk shows the other. A `call` that starts the app with no gateway in reach takes 1 s longer.
 
-`tests/travels/random.rs` of the engine plays seeded journeys of a whole device among three counties' real nodes, with lost links, restarts, restores, new plans, calls and alerts.
+`tests/travels/random.rs` of the engine plays seeded journeys of a whole device among three counties' real nodes, with lost links, restarts, restores, new plans, calls and alerts. Seeds 1000 to 2999 pass. It has no replies, border traffic or CAP files.
