@@ -133,6 +133,14 @@ impl Holder {
                 || rows::crossing(cx, node, PIECE_BYTES) <= LONGEST_CROSSINGS[0])
     }
 
+    /// Whether it could not send this file on, for which it must hold it twice.
+    pub fn is_cramped<D>(&self, cx: &Context<D>, node: NodeId, original: Original, bytes: u32) -> bool {
+        let times = if self.given.contains_key(&original) { 1 } else { 2 };
+        let quota_bytes = cx.routes.graph().plan().region.node(node).storage_bytes;
+        original.item(bytes).is_file()
+            && self.bytes.iter().sum::<u64>() + times * u64::from(bytes) > quota_bytes / 5 * 4
+    }
+
     pub fn give(&mut self, original: Original, rank: Rank, bytes: u32, turn: Turn) {
         if self.given.insert(original, bytes).is_none() {
             self.thirds.extend((rank == Rank::Third).then_some(original));

@@ -249,8 +249,15 @@ impl Mirroring {
             let holder = &self.holders[node];
             holder.given.contains_key(&original) || holder.has_room(cx, *node, original, bytes)
         });
-        choices
-            .sort_by_key(|&node| (node == me, is_far(cx, node, bytes), now < self.holders[&node].slow_until));
+        choices.sort_by_key(|&node| {
+            let holder = &self.holders[&node];
+            (
+                node == me,
+                holder.is_cramped(cx, node, original, bytes),
+                is_far(cx, node, bytes),
+                now < holder.slow_until,
+            )
+        });
         if let Some(&best) = choices.first() {
             self.give(cx, best, original, bytes);
             let holder = &self.holders[&best];
