@@ -24,3 +24,7 @@ These were weighed by reading, and none was built.
 ## Costs
 
 A ward that returns sends other nodes' texts again, and its residents' after a further restart. Mirrors hold copies of repairs and of more files. The second folder may be as large as the store.
+
+## The check
+
+The fault simulator's kind `second-disks` reads every disk, and fails a trial in which a saved message stays on one while a sound mirror with room is in reach. Of seeds 1 to 120, 119 passed after these changes. Seed 41 is saved as `one_disk_41`. It has not been traced, so the fault may be the check's, and the kind is off by default.

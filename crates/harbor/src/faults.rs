@@ -90,7 +90,7 @@ fn save(args: &Args, folder: &Path) -> anyhow::Result<Script> {
 
 fn play_one(script: &Script, folder: &Path) -> anyhow::Result<bool> {
     let (
-        Settings { seed, sync_ms, modem_jitter_ms, forged, lost_duty_records, untold, device_clocks },
+        Settings { seed, sync_ms, modem_jitter_ms, forged, lost_duty_records, untold, device_clocks, .. },
         verdict,
     ) = (&script.settings, script.play());
     match &verdict {

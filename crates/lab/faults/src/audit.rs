@@ -12,12 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::app::{ReceiptPrint, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Call, Envelope, Kind, Mailbox};
-use harbor_node::{bundles_in_custody, mirrored_bundles};
-use harbor_region::{ChannelId, LinkId, NodeId};
+use harbor_node::{bundles_on, mirrored_bundles};
+use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::MessageId;
-use harbor_sim::Tap;
+use harbor_sim::{Status, Tap};
 use harbor_store::{Key, MemoryDisk};
 
+use crate::second_disk::SecondDisks;
 use crate::trail::Trail;
 
 /// The start of a bundle's id, which is enough among the few thousand of a trial.
@@ -49,6 +50,7 @@ pub struct Audit<'a> {
     disks: BTreeMap<NodeId, Holdings>,
     has_changed: bool,
     lapse: Option<Lapse>,
+    pub(crate) second_disks: SecondDisks<'a>,
 }
 
 /// The first moment at which no disk was sure to hold a bundle.
@@ -69,17 +71,20 @@ struct Holdings {
     sure: BTreeSet<Name>,
     /// The same for its inert copies, each with its ward.
     copies: BTreeSet<(NodeId, Name)>,
+    /// All that it is sure to have, in any form.
+    any: BTreeSet<Name>,
     last_turn: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Form {
     Custody(Key),
+    ForRepair,
     CopyFor(NodeId),
 }
 
 impl<'a> Audit<'a> {
-    pub fn new(inner: &'a mut dyn Tap) -> Self {
+    pub fn new(inner: &'a mut dyn Tap, region: &'a Region) -> Self {
         let (owed, excused, deliveries, mailboxes, forms, disks) = Default::default();
         let (expiries, trail) = Default::default();
         Self {
@@ -98,6 +103,7 @@ impl<'a> Audit<'a> {
             disks,
             has_changed: false,
             lapse: None,
+            second_disks: SecondDisks::new(region),
         }
     }
 
@@ -116,6 +122,7 @@ impl<'a> Audit<'a> {
                         until < held.last_turn + LAST_WORDS && !self.is_mirrored(node, bundle)
                     }
                     Form::CopyFor(_) => self.left_to_mirrors.contains(&bundle),
+                    Form::ForRepair => false,
                 };
                 if is_lost {
                     self.harm(bundle);
@@ -186,8 +193,11 @@ impl Holdings {
         }
         let before = std::mem::take(&mut self.copies);
         self.sure.clear();
+        self.any.clear();
         for &(name, form) in self.written.1.intersection(&self.synced.1) {
+            self.any.insert(name);
             match form {
+                Form::ForRepair => false,
                 Form::Custody(_) => self.sure.insert(name),
                 Form::CopyFor(ward) => self.copies.insert((ward, name)),
             };
@@ -198,9 +208,12 @@ impl Holdings {
 
 fn read(disk: MemoryDisk) -> BTreeSet<(Name, Form)> {
     let copies = mirrored_bundles(disk.as_written()).expect("a node's disk opens").into_iter();
-    let custody = bundles_in_custody(disk).expect("a node's disk opens").into_iter();
+    let custody = bundles_on(disk).expect("a node's disk opens").into_iter();
     let copies = copies.map(|(ward, name)| (name, Form::CopyFor(ward)));
-    custody.map(|(key, name)| (name, Form::Custody(key))).chain(copies).collect()
+    custody
+        .map(|(key, name, is_kept)| (name, if is_kept { Form::ForRepair } else { Form::Custody(key) }))
+        .chain(copies)
+        .collect()
 }
 
 fn name(BundleId([a, b, c, d, ..]): BundleId) -> Name {
@@ -220,6 +233,9 @@ impl Tap for Audit<'_> {
         if let ToNode::Submit(Submit { envelope, age, .. }) = packet {
             self.expiries
                 .insert((at + envelope.lifetime.duration().saturating_sub(*age), name(envelope.id())));
+            if matches!(envelope.kind, Kind::Emergency | Kind::Normal | Kind::Bulk) {
+                self.second_disks.messages.insert(name(envelope.id()), envelope.sealed.len() as u64);
+            }
         }
         self.match_receipts(packet);
         match packet {
@@ -294,7 +310,26 @@ impl Tap for Audit<'_> {
                 !is_held(bundle) && !self.forms.iter().any(|(form, sent)| sent == *bundle && is_held(form))
             };
             self.lapse = self.owed.iter().find(is_lost).map(|&bundle| Lapse { at, node, bundle });
+            let only_disk = |&bundle: &Name| {
+                let forms = self.forms.iter().filter(|it| it.1 == bundle).map(|it| it.0).chain([bundle]);
+                let forms = Vec::from_iter(forms);
+                let mut disks =
+                    self.disks.iter().filter(|(_, disk)| forms.iter().any(|it| disk.any.contains(it)));
+                disks.next().filter(|_| disks.next().is_none()).map(|(&node, _)| (bundle, node))
+            };
+            self.second_disks.set_alone(at, self.owed.iter().filter_map(only_disk));
         }
+        if disk.is_synced() {
+            self.second_disks.note_synced(at, node);
+        }
+    }
+
+    fn wants_status(&self, at: Duration, node: NodeId) -> bool {
+        self.second_disks.wants_look(at, node)
+    }
+
+    fn status(&mut self, at: Duration, node: NodeId, status: &Status) {
+        self.second_disks.look(at, node, status);
     }
 
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {
@@ -302,6 +337,7 @@ impl Tap for Audit<'_> {
         for (bundle, form) in read(disk.as_written()) {
             match form {
                 Form::Custody(_) if self.is_mirrored(node, bundle) => _ = self.left_to_mirrors.insert(bundle),
+                Form::ForRepair => {}
                 Form::CopyFor(_) if !self.left_to_mirrors.contains(&bundle) => {}
                 _ => {
                     self.harm(bundle);

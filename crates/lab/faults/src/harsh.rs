@@ -46,6 +46,11 @@ pub enum Harsh {
     /// It is off by default, as such a trial takes several times as long. Turn it on after a change to news or syncs, and
     /// before a release. See journal/news-on-links.md.
     SlowLinks,
+    /// It draws nothing, and checks that a saved message gets to a second disk within about a minute.
+    ///
+    /// It is off by default, as about one seed in a hundred still fails it. Turn it on after a change to custody or the
+    /// mirror. See journal/second-copies.md.
+    SecondDisks,
 }
 
 impl std::str::FromStr for Harsh {
@@ -58,6 +63,7 @@ impl std::str::FromStr for Harsh {
             "callers" => Ok(Self::LostCallers),
             "disks" => Ok(Self::HungDisks),
             "takers" => Ok(Self::Takers),
+            "second-disks" => Ok(Self::SecondDisks),
             "pockets" => Ok(Self::Pockets),
             "crowds" => Ok(Self::Crowds),
             "check-ins" => Ok(Self::CheckIns),
@@ -65,7 +71,7 @@ impl std::str::FromStr for Harsh {
             "borders" => Ok(Self::Borders),
             "slow-links" => Ok(Self::SlowLinks),
             _ => Err(
-                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links or borders",
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks or borders",
             ),
         }
     }

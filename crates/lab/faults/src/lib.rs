@@ -28,6 +28,7 @@ mod harsh;
 mod mishaps;
 mod roaming;
 mod script;
+mod second_disk;
 mod terrain;
 mod traffic;
 mod trail;

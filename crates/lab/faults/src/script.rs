@@ -45,6 +45,8 @@ pub struct Settings {
     pub untold: Vec<u32>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub device_clocks: Vec<DeviceClock>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_second_disks: bool,
 }
 
 /// A step of the wall clock on the device of the resident with this number.
@@ -128,7 +130,7 @@ impl Script {
             Some(target) => Box::new(Forger::new(target, FORGED_SHARE, storm, seed)),
             None => Box::new(()),
         };
-        let mut audit = Audit::new(&mut *forger);
+        let mut audit = Audit::new(&mut *forger, &scenario.region);
         let options = self.settings.options();
         let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &options, &mut audit));
         let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
@@ -136,6 +138,13 @@ impl Script {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices)
+        let lapse = audit.second_disks.lapse.filter(|_| self.settings.checks_second_disks);
+        let pass = judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices)?;
+        let Some(Lapse { at, node, bundle }) = lapse else { return Ok(pass) };
+        Err(Failure::OneDisk {
+            at,
+            node: scenario.region.node(node).name.clone(),
+            bundle: u32::from_be_bytes(bundle),
+        })
     }
 }

@@ -68,6 +68,7 @@ impl Trial {
             modem_jitter_ms: dice.pick(&[0, 0, 3, 20]),
             forged: dice.chance(0.2).then(|| dice.pick(&Target::ALL)),
             untold: Vec::new(),
+            checks_second_disks: false,
             device_clocks: Vec::new(),
             lost_duty_records: {
                 let share = dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]);
@@ -118,6 +119,7 @@ impl Trial {
                 }
                 Harsh::Borders => self.divide(dice),
                 Harsh::SlowLinks => self.slow_down(dice),
+                Harsh::SecondDisks => self.settings.checks_second_disks = true,
                 Harsh::Takers => self.dispatch.onlookers.clear(),
                 Harsh::Pockets if dice.chance(0.4) => self.pocket(dice, &others),
                 Harsh::Crowds if dice.chance(0.25) => self.crowd(dice),

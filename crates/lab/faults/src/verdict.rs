@@ -36,6 +36,10 @@ pub enum Failure {
     Broken(String),
     #[error("at {at:?}, after a turn of {node}, no disk held bundle {bundle:08x} as its custodian")]
     NoCustodian { at: Duration, node: String, bundle: u32 },
+    #[error(
+        "at {at:?}, only {node} had held bundle {bundle:08x} for over a minute, with a second disk in reach"
+    )]
+    OneDisk { at: Duration, node: String, bundle: u32 },
     #[error("the files of {0} outgrew its quota")]
     OverQuota(String),
     #[error("message {0} could have arrived, and was never shown")]

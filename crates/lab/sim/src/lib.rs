@@ -56,6 +56,7 @@ pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
 pub use harbor_physics::{Assumed, Transmission};
+pub use harbor_stack::Status;
 pub use harbor_town::{ClockStep, Devices};
 
 /// The scenario's time zero on the simulator's clock. Nodes boot and links settle before it.

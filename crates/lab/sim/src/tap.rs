@@ -62,6 +62,11 @@ pub trait Tap {
     /// A node has had a turn, and all that it put out has been shown.
     fn driven(&mut self, at: Duration, node: NodeId, disk: &MemoryDisk) {}
 
+    /// Is asked right after that. If so, `status` comes for this node.
+    fn wants_status(&self, at: Duration, node: NodeId) -> bool {
+        false
+    }
+
     /// This disk is about to be corrupted, wiped or rolled back.
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {}
 

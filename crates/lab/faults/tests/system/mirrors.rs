@@ -107,3 +107,10 @@ fn a_mirror_with_a_slow_disk_keeps_what_it_has_handed_back() {
 fn a_ward_and_its_mirror_do_not_both_give_up_custody() {
     crate::stranded::play_open("211004176");
 }
+
+/// Its cause has not been traced.
+#[test]
+#[should_panic(expected = "with a second disk in reach")]
+fn known_issue_a_saved_message_gets_to_a_second_disk_among_many_rollbacks() {
+    crate::stranded::play_open("one_disk_41");
+}

@@ -286,6 +286,11 @@ impl Shard {
             }
             let host = &mut self.hosts.items[place];
             tap.driven(self.now - ZERO, node, host.disk());
+            if tap.wants_status(self.now - ZERO, node)
+                && let Some(status) = host.status(self.now)
+            {
+                tap.status(self.now - ZERO, node, &status);
+            }
             host.awaits_drive = false;
             let due = host.next_drive(self.now);
             if host.is_restless() {

@@ -427,12 +427,16 @@ impl<D> Custody<D> {
 /// The bundles that a node which started on this disk would be the custodian of: each one's key, and the start of its id.
 /// Copies that are kept only for repair are left out.
 pub fn bundles_in_custody<D: Disk>(disk: D) -> Result<Vec<(Key, [u8; 4])>, Error> {
+    Ok(bundles_on(disk)?.into_iter().filter(|it| !it.2).map(|(key, name, _)| (key, name)).collect())
+}
+
+/// The same with those copies, and whether each is one.
+pub fn bundles_on<D: Disk>(disk: D) -> Result<Vec<(Key, [u8; 4], bool)>, Error> {
     let (config, mut bundles) = (harbor_store::Config { quota_bytes: u64::MAX, seed: 0 }, Vec::new());
     let store = Store::open(disk, config, |key, bytes| {
         bundles.extend(
             Record::decode_header(bytes).map(|(record, _)| (key, record.fingerprint.0.to_be_bytes())),
         );
     })?;
-    bundles.retain(|&(key, _)| !store.is_flagged(key));
-    Ok(bundles)
+    Ok(bundles.into_iter().map(|(key, name)| (key, name, store.is_flagged(key))).collect())
 }
