@@ -49,7 +49,7 @@ use record::Exemption;
 pub use record::{Record, Sender};
 pub use released::Release;
 use released::Released;
-use timekeeping::{Readings, Timekeeper};
+pub use timekeeping::{Readings, Timekeeper};
 use unreadable::Unreadable;
 use watched::Watched;
 

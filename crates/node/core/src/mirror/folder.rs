@@ -10,6 +10,7 @@ use harbor_sync::{Pace, Peer};
 
 use super::copies::{Copies, Room, Shelf};
 use super::rows::Name;
+use crate::custody::{Clock, Readings, Timekeeper};
 use crate::post;
 
 /// It has one ward, whose number a plan may change.
@@ -19,6 +20,9 @@ const WARD: NodeId = NodeId(0);
 pub struct SecondFolder<D> {
     store: Store<D>,
     copies: Copies,
+    /// Copies age through restarts, or one that expired as the node started would come back young.
+    clock: Clock,
+    timekeeper: Timekeeper,
     peer: Peer<Name>,
     /// When the disk was last short.
     waste_bytes: u64,
@@ -29,16 +33,20 @@ impl<D: Disk> SecondFolder<D> {
     pub fn open(disk: D, quota_bytes: u64, seed: u64) -> Result<Self, Error> {
         let (mut copies, mut peer) = (Copies::default(), Peer::new(seed, Pace::LINK));
         let config = Config { quota_bytes, seed };
-        let store = Store::open(disk, config, |key, record| _ = copies.replay(key, record))?;
+        let mut readings = Readings::default();
+        let mut store = Store::open(disk, config, |key, record| {
+            _ = readings.replay(key, record) || copies.replay(key, record)
+        })?;
+        let (clock, timekeeper) = readings.resume(Instant::ZERO, &mut store);
         peer.meet();
-        Ok(Self { store, copies, peer, waste_bytes: 0 })
+        Ok(Self { store, copies, clock, timekeeper, peer, waste_bytes: 0 })
     }
 
     /// `now` counts from the opening.
     pub fn handle_letter(&mut self, now: Instant, letter: &[u8]) {
         let Ok((quota_bytes, letter)) = postcard::from_bytes(letter) else { return };
         self.store.set_quota(quota_bytes);
-        let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
+        let mut shelf = Shelf { store: &mut self.store, uptime: self.clock.uptime(now) };
         // What is less urgent can give way to it.
         let has_room = shortfall_bytes(&shelf) <= self.copies.bytes();
         let limit_bytes = if has_room { quota_bytes / 6 * 5 } else { 0 };
@@ -48,7 +56,10 @@ impl<D: Disk> SecondFolder<D> {
 
     /// Ask after each commit, and at the deadline.
     pub fn poll_letters(&mut self, now: Instant) -> Vec<Bytes> {
-        let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
+        if self.copies.bytes() > 0 && self.timekeeper.next <= now {
+            self.timekeeper.write(now, &self.clock, &mut self.store);
+        }
+        let mut shelf = Shelf { store: &mut self.store, uptime: self.clock.uptime(now) };
         // The disk may be the store's own, which needs its last room more.
         let mut short_bytes = shortfall_bytes(&shelf);
         let mut items = Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| short_bytes > 0));
@@ -83,9 +94,4 @@ fn shortfall_bytes<D: Disk>(shelf: &Shelf<D>) -> u64 {
 fn waste_bytes<D: Disk>(shelf: &Shelf<D>) -> u64 {
     let stats = shelf.store.stats();
     stats.file_bytes.saturating_sub(stats.live_bytes)
-}
-
-/// Each start of the node takes back or renews every copy, so no clock need outlast one.
-fn uptime(now: Instant) -> Duration {
-    now - Instant::ZERO
 }

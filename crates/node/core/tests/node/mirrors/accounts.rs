@@ -122,3 +122,20 @@ fn a_release_reaches_the_heir_that_holds_a_copy_for_a_home_out_of_reach() {
     let now = rig.now;
     assert_eq!((rig.held(1), rig.node(1).stuck_emergency(now)), (1, None));
 }
+
+#[test]
+#[should_panic(expected = "the delivered video takes the room")]
+fn known_issue_a_delivered_video_that_nobody_remembers_leaves_room_for_the_next() {
+    let [released, forgotten] = [true, false].map(|releases| {
+        let mut rig = Rig::line(&[16]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        let video = rig.send(ann, bob, Class::Bulk, 7_000_000).unwrap();
+        rig.run_s(1);
+        rig.attach(ann, 0);
+        releases.then(|| rig.release(ann, video.id()));
+        rig.run_s(100);
+        rig.send(ann, bob, Class::Bulk, 7_000_000).is_ok()
+    });
+    assert!(released, "the control");
+    assert!(forgotten, "the delivered video takes the room");
+}

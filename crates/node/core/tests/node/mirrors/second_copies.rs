@@ -200,3 +200,35 @@ fn a_second_folder_gives_up_files_first_and_only_as_much_as_it_must() {
     run_with(&mut rig, &mut folder, 20);
     assert!(is_shown(&mut rig, bob, 0, &plea) && is_shown(&mut rig, dan, 0, &photo));
 }
+
+#[test]
+#[should_panic(expected = "the video stays at the mirror")]
+fn known_issue_the_only_mirror_sends_on_a_video_that_takes_half_of_its_store() {
+    let [roomy, cramped] = [64, 16].map(|mib| {
+        let mut rig = Rig::line(&[64, mib, 64]);
+        let disk = rig.kill(2);
+        let (bob, video) = leave_file(&mut rig, 8_000_000);
+        rig.run_s(100);
+        rig.kill(0);
+        rig.start(2, disk);
+        rig.attach(bob, 2);
+        rig.run_s(600);
+        rig.apps[bob].copies_of(&video) > 0
+    });
+    assert!(roomy, "the control");
+    assert!(cramped, "the video stays at the mirror");
+}
+
+#[test]
+#[should_panic(expected = "the photo has no copy")]
+fn known_issue_a_photo_gets_a_copy_across_a_slow_link() {
+    let [quick, slow] = [256_000, 19_200].map(|rate_bps| {
+        let link = format!("carrier = 'satellite'\nrate_bps = {rate_bps}\ndelay_ms = 300");
+        let mut rig = Rig::new(region(&[64; 2], &[(0, 1, &link)]));
+        leave_file(&mut rig, 500_000);
+        rig.run_s(3600);
+        rig.status(1).mirrored_bytes > 500_000
+    });
+    assert!(quick, "the control");
+    assert!(slow, "the photo has no copy");
+}
