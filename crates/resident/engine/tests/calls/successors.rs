@@ -107,3 +107,18 @@ fn a_call_is_opened_again_whole_and_stays_at_its_desk() {
     county.run_s(90);
     assert_eq!(county.queue(pat, Section::New), [["help", "at the mill"]]);
 }
+
+#[test]
+#[should_panic(expected = "it names nobody")]
+fn known_issue_the_log_names_a_dispatcher_who_left_before_the_call_came() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.stop(dev);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Closed);
+    county.revoke(maria);
+    county.open(dev);
+    county.hand_plan_to(dev);
+    county.start(dev);
+    county.run_s(5);
+    assert_eq!(county.standing(dev, "help").unwrap().1, "Maria", "it names nobody");
+}
