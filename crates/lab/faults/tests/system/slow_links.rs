@@ -103,6 +103,32 @@ fn mail_that_can_be_taken_passes_mail_that_was_refused() {
     }
 }
 
+/// The photos need about four minutes of the link.
+#[test]
+fn refused_mail_has_the_whole_link_once_there_is_room() {
+    let mut story = Story::new([0, 1], &[(0, 1, &satellite(64_000))], &[]);
+    story.region.nodes[1].storage_bytes = 1 << 20;
+    story.crowd = [0, 1].repeat(45);
+    for pair in (0..45).map(|n| [3, 4].map(|first| ResidentId(first + 2 * n))) {
+        leave(&mut story, 10, pair[1]);
+        story.send_as(Class::Bulk, 20, pair, 50_000);
+        story.go(1200, pair[1], 1);
+    }
+    let history = story.play(1700, &[]).history;
+    assert_eq!(history.iter().filter(|event| matches!(event.what, What::Shown { .. })).count(), 45);
+}
+
+#[test]
+fn a_refused_video_whose_pieces_have_crossed_is_soon_tried_again() {
+    let mut story = Story::new([0, 1], &[(0, 1, &satellite(64_000))], &[]);
+    story.region.nodes[0].storage_bytes = 256 << 20;
+    story.region.nodes[1].storage_bytes = 4 << 20;
+    [BOB, CAI].into_iter().for_each(|reader| leave(&mut story, 10, reader));
+    _ = [(20, CAI), (30, BOB)]
+        .map(|(at_s, reader)| story.send_as(Class::Bulk, at_s, [ANN, reader], 1_500_000));
+    assert!(story.play(760, &[]).summary.drops["pushed_back"] > 3);
+}
+
 #[test]
 fn tries_of_refused_texts_leave_the_duty_to_others() {
     let mut story = Story::new([0, 1], &[], &[&[0, 1, 2]]);

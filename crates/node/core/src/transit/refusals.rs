@@ -13,6 +13,7 @@ use harbor_routing::Hop;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
 
+use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Role};
 
 /// Rests are counted in whole seconds.
@@ -37,6 +38,9 @@ pub struct Refusals {
     refused: FxHashMap<Destination, Refusal>,
     /// Until when the tries' share is spoken for.
     booked: BTreeMap<(Hop, Lane), Instant>,
+    /// The mailboxes whose tries have been brought forward, until their mail is woken.
+    hastened: Vec<Mailbox>,
+    next_review: Instant,
 }
 
 struct Refusal {
@@ -52,6 +56,15 @@ struct Refusal {
     trying: Option<Key>,
     /// The hop on which the next try has its place already.
     booking: Option<Hop>,
+    under_way: Option<Try>,
+}
+
+#[derive(Clone, Copy)]
+struct Try {
+    hop: Hop,
+    bundle: (Key, Fingerprint),
+    since: Instant,
+    crossing: Duration,
 }
 
 /// The rest before another try, which adds an eighth to the wait so far.
@@ -63,6 +76,11 @@ pub fn back_off(waited: Duration, is_by_link: bool, lane: Lane) -> Duration {
 impl Refusals {
     pub fn note(&mut self, now: Instant, key: Key, entry: &Entry) {
         let destination = destination(entry);
+        // A link's far end keeps the pieces of a few files that it has refused, and another try of those sends next to nothing.
+        let was_cheap = |it: &Try| entry.marks.left_by_link() && (now - it.since) * SHARE < it.crossing;
+        if let Some(cheap) = self.refused.get(&destination).and_then(|it| it.under_way).filter(was_cheap) {
+            self.pass_turn_on(cheap, entry.lane, 1);
+        }
         let since = self.refused.get(&destination).map_or(now, |refusal| refusal.since);
         let [gap, patience] =
             [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
@@ -77,6 +95,7 @@ impl Refusals {
                 next_round,
                 trying: None,
                 booking: None,
+                under_way: None,
             },
         );
     }
@@ -115,17 +134,61 @@ impl Refusals {
             }
         }
         (refusal.next_try, refusal.trying) = (now + refusal.patience, Some(key));
+        refusal.under_way = Some(Try { hop, bundle: (key, entry.fingerprint), since: now, crossing });
         Ok(())
     }
 
     /// A bundle has been taken. True if others may have been waiting for that.
     pub fn end(&mut self, entry: &Entry) -> bool {
-        !self.refused.is_empty() && self.refused.remove(&destination(entry)).is_some()
+        !self.refused.is_empty() && self.reopen(destination(entry))
+    }
+
+    fn reopen(&mut self, destination @ (_, _, lane, _): Destination) -> bool {
+        let Some(ended) = self.refused.remove(&destination) else { return false };
+        // Two follow each, so that one which still has no room doesn't stop the rest.
+        ended.under_way.inspect(|&taken| self.pass_turn_on(taken, lane, 2));
+        true
+    }
+
+    /// Wakes the mail whose turn has come early. A try's receipt may release it before the neighbour says that it was taken.
+    pub fn review<D>(&mut self, cx: &mut Context<D>) {
+        if !self.refused.is_empty() && self.next_review <= cx.now {
+            self.next_review = cx.now + SHORTEST_REST;
+            let is_gone = |Try { bundle: (key, fingerprint), .. }| {
+                cx.custody.index.get(key).is_none_or(|it| it.fingerprint != fingerprint)
+            };
+            let released = self.refused.iter().filter(|(_, refusal)| refusal.under_way.is_some_and(is_gone));
+            for destination in Vec::from_iter(released.map(|(&destination, _)| destination)) {
+                self.reopen(destination);
+                self.hastened.push(destination.0);
+            }
+        }
+        cx.changes.mailboxes.extend(self.hastened.drain(..));
+    }
+
+    /// A try has wasted nothing, so it gives its share back, and so many of the next in turn go at once.
+    fn pass_turn_on(&mut self, Try { hop, since, crossing, .. }: Try, lane: Lane, count: usize) {
+        if let Some(booked) = self.booked.get_mut(&(hop, lane)) {
+            *booked = since + (*booked - since).saturating_sub(crossing * SHARE);
+        }
+        for _ in 0..count {
+            let waiting = self.refused.iter_mut().filter(|((.., its_lane, _), refusal)| {
+                *its_lane == lane && refusal.booking == Some(hop) && refusal.next_try > Instant::ZERO
+            });
+            let Some((&(mailbox, ..), refusal)) = waiting.min_by_key(|(_, refusal)| refusal.next_try) else {
+                return;
+            };
+            refusal.next_try = Instant::ZERO;
+            self.hastened.push(mailbox);
+        }
     }
 
     /// Forgets those that no bundle has tried for long.
     pub fn shrink(&mut self, now: Instant) {
-        self.refused.retain(|_, refusal| now < refusal.next_try.max(refusal.next_round) + refusal.patience);
+        self.refused.retain(|_, refusal| {
+            now < refusal.next_try.max(refusal.next_round) + refusal.patience
+                || refusal.under_way.is_some_and(|it| now < it.since + YIELDS_FOR + it.crossing)
+        });
         self.booked.retain(|_, until| now < *until);
         self.refused.shrink_to(2 * self.refused.len());
     }
