@@ -20,6 +20,8 @@ All three are in. They end the collapse, but a copy or a call could still wait b
 - Alerts and urgent letters have a window of their own. That of emergencies would have made a link suspect whenever a slow disk held back the answer to an alert.
 - An urgent letter takes the earlier ones of its sync along. A sync ignores a batch that has been overtaken, and would wait to repeat it.
 
+**Wrong guesses.** A stick's export was first given a share like any other, and `export_over_slow_link` then ran out of time. So link state, plans and exports still pass files, and an export has 16 shares. And letters first took the link with the least delay, which [may be far slower](bugs/copies_take_slow_backup.md).
+
 **The check.** `harbor faults --with slow-links` slows half of a trial's lasting links and adds hundreds of residents. `news_and_tries_drain_from_slow_links_in_the_calm` plays 20 such seeds, and requires that no link is a quarter full two hours after the faults.
 
 **What is left.** Health records still go only when no other news waits.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_file_crosses_while_the_heirs_compare_their_registers` in `lab/faults/tests/system/slow_links.rs`, `a_way_that_is_slower_than_the_longest_wait_confirms_rows_in_the_end` in `common/sync`, `news_leaves_a_file_its_share_too` in `carriers/stream`, the trial, and the script of this name.
 
-**Cost, and what is left.** A stick's export from other nodes gets a quarter of a link that a file is crossing, where it had all. After a mirror's disk has hung, its next silence may be noticed later, as the measured round trip is long.
+**Cost, and what is left.** After a mirror's disk has hung, its next silence may be noticed later, as the measured round trip is long.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
+use harbor_carrier::Segment;
 use harbor_region::NodeId;
 
 use crate::gossip::Errand;
@@ -17,6 +18,14 @@ use crate::search::Journey;
 use crate::topology::Topology;
 use crate::wire::{CONTROL_TOPIC, DATAGRAM_TOPIC};
 
+/// A link is as quick as it is for this much news, and not for one packet. Links that all carry that in a moment go by their delay.
+const LOAD_BYTES: f64 = 65_536.0;
+const MOMENT: Duration = Duration::from_millis(100);
+
+fn slowness(link: &Segment) -> Duration {
+    link.delay + Duration::from_secs_f64(LOAD_BYTES / link.bytes_per_s).saturating_sub(MOMENT)
+}
+
 /// The quickest ways by lasting links that have no foreign node in them.
 #[derive(Default)]
 pub(crate) struct OwnWays {
@@ -27,6 +36,7 @@ pub(crate) struct OwnWays {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OwnWay {
+    slowness: Duration,
     pub delay: Duration,
     pub neighbour: NodeId,
     /// Of its slowest link.
@@ -34,7 +44,8 @@ pub struct OwnWay {
 }
 
 fn own_ways(Topology { graph, links, me, .. }: &Topology) -> BTreeMap<NodeId, OwnWay> {
-    let start = OwnWay { delay: Duration::ZERO, neighbour: *me, bytes_per_s: u64::MAX };
+    let start =
+        OwnWay { slowness: Duration::ZERO, delay: Duration::ZERO, neighbour: *me, bytes_per_s: u64::MAX };
     let (mut ways, mut open) = (BTreeMap::new(), BinaryHeap::from([Reverse((start, *me))]));
     while let Some(Reverse((way, node))) = open.pop() {
         if ways.contains_key(&node) {
@@ -45,6 +56,7 @@ fn own_ways(Topology { graph, links, me, .. }: &Topology) -> BTreeMap<NodeId, Ow
             if links.state(hop) != Some(State::Foreign) && !ways.contains_key(&next) {
                 let link = graph.segment(hop.from);
                 let longer = OwnWay {
+                    slowness: way.slowness + slowness(link),
                     delay: way.delay + link.delay,
                     neighbour: if node == *me { next } else { way.neighbour },
                     bytes_per_s: way.bytes_per_s.min(link.bytes_per_s.ceil() as u64),
@@ -79,7 +91,7 @@ impl Router {
     pub fn own_links_to(&self, neighbour: NodeId) -> Vec<PortId> {
         let ports = self.graph().hops_between(self.topology.me, neighbour).map(|hop| hop.from);
         let mut ports = Vec::from_iter(ports.filter(|&port| self.gossip.errands(port).is_some()));
-        ports.sort_by_key(|&port| self.graph().segment(port).delay);
+        ports.sort_by_key(|&port| slowness(self.graph().segment(port)));
         ports
     }
 

@@ -160,6 +160,12 @@ impl Sender {
         for lane in Lane::ALL {
             while self.has_window(Window::of(lane)) {
                 // Other news goes behind the urgent lanes, and ahead of all other mail until it is a window ahead of its share.
+                // Prompt news is free ahead of a file, as it may be a stick's export that somebody is waiting for.
+                if lane == Lane::Bulk
+                    && backlog.announcements().contains(&(self.contact.segment, Urgency::Prompt))
+                {
+                    self.news_lead_bytes = self.news_lead_bytes.min(self.window_bytes - 1);
+                }
                 let is_news_due = !lane.is_urgent() && self.news_lead_bytes < self.window_bytes;
                 if is_news_due && self.send_news(now, writer, backlog) {
                     continue;

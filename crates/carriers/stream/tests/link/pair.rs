@@ -94,7 +94,7 @@ impl Backlog for Held {
     }
 
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
-        if self.news.is_empty() { &[] } else { &[(SegmentId(0), Urgency::Prompt)] }
+        if self.news.is_empty() { &[] } else { &[(SegmentId(0), Urgency::Routine)] }
     }
 
     fn news(&mut self, _: Instant, _: SegmentId, _: usize) -> Option<Bytes> {

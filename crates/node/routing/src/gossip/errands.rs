@@ -1,6 +1,6 @@
 //! The messages of a node's other parts that wait for one link.
 //!
-//! Each kind has an equal share of the link's news, by bytes, so a flood of one delays no other. And a link holds only what it
+//! Each kind has its own share of the link's news, by bytes, so a flood of one delays no other. And a link holds only what it
 //! can soon carry: a sender that has more asks for room first, or says it again when no answer comes.
 
 use std::collections::VecDeque;
@@ -16,6 +16,8 @@ const LONGEST_S: f64 = 15.0;
 const LEAST_BYTES: usize = 64 << 10;
 /// Of any kind, on any link.
 const MOST_BYTES: usize = 8 << 20;
+/// Somebody stands waiting with a stick for the driver's messages, so they have this many shares. Any other kind has one.
+const DATAGRAM_SHARES: u64 = 16;
 
 /// What a message is for. Those of one value keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,9 +77,9 @@ impl Line {
     }
 
     fn pop(&mut self) -> Option<Bytes> {
-        let (_, message) = self.messages.pop_front()?;
+        let (errand, message) = self.messages.pop_front()?;
         self.bytes -= message.len();
-        self.turn += message.len() as u64;
+        self.turn += message.len() as u64 * if errand == Errand::Datagram { 1 } else { DATAGRAM_SHARES };
         Some(message)
     }
 }
@@ -91,6 +93,9 @@ impl Errands {
     pub fn urgency(&self) -> Option<Urgency> {
         if !self.urgent.messages.is_empty() {
             return Some(Urgency::Flash);
+        }
+        if !self.kinds[Errand::Datagram.kind()].messages.is_empty() {
+            return Some(Urgency::Prompt);
         }
         self.kinds.iter().any(|line| !line.messages.is_empty()).then_some(Urgency::Routine)
     }
