@@ -32,6 +32,11 @@ pub fn end<D: Disk>(cx: &mut Context<D>, key: Key, id: BundleId, record: &Record
             (node != cx.me).then(|| Address::of(node).send(cx, |to| Message::Needless(to, id)));
         }
     }
+    if entry.role == Role::OwnMessage && entry.to.home.is_abroad() && cx.custody.is_for_repair(key) {
+        for node in border_piers(cx) {
+            Address::of(node).send(cx, |to| Message::Needless(to, id));
+        }
+    }
     cx.changes.receipted.push(entry);
     cx.custody.release(key, id, record);
 }
@@ -41,7 +46,7 @@ pub(super) fn drop_needless<D: Disk>(cx: &mut Context<D>, to: Address, id: Bundl
     let waits = |entry: &Entry| entry.role == Role::Transit && !matches!(entry.place, Place::Kept(_));
     while let Some((key, record)) = cx.custody.find(id, waits)
         && Call::of(&record.bundle.envelope).is_none()
-        && is_held_up(cx, &record.entry())
+        && (is_held_up(cx, &record.entry()) || to.node == cx.me && record.bundle.envelope.to.home.is_abroad())
     {
         cx.tally.count("released_on_the_way");
         cx.custody.discard(key);
@@ -49,6 +54,15 @@ pub(super) fn drop_needless<D: Disk>(cx: &mut Context<D>, to: Address, id: Bundl
     if to.node != cx.me {
         to.send(cx, |to| Message::Needless(to, id));
     }
+}
+
+/// This county's other nodes at windows across its borders. Each keeps the mail that it has sent round.
+fn border_piers<D>(cx: &Context<D>) -> BTreeSet<NodeId> {
+    let (graph, region) = (cx.routes.graph(), &cx.routes.graph().plan().region);
+    let windows =
+        region.links.iter().take_while(|_| graph.has_windows()).filter(|link| link.window.is_some());
+    let ends = windows.flat_map(|link| [(link.a, link.b), (link.b, link.a)]);
+    ends.filter(|&(near, far)| near != cx.me && region.is_guest(far)).map(|(near, _)| near).collect()
 }
 
 fn is_held_up<D>(cx: &Context<D>, entry: &Entry) -> bool {
