@@ -4,7 +4,7 @@ Testers, which are models, found ten ways in which a saved message of 0.5.0 stay
 
 ## What was chosen
 
-- The store's flag means only that another node, record or app took the message, and one function sets it. A message that is brought, declined or reported as sent waits for repair unflagged, so a restart finds it exposed.
+- One function sets the store's flag, and ends a message's exposure. One that is declined or reported as sent waits for repair unflagged, so a restart finds it exposed. A brought one is flagged, and its record says that it stands alone.
 - A mirror's word that it has sent a copy deletes nothing.
 - Whatever waits is exposed, whatever its standing.
 - Second copies use all the room below 63% of a store, in place of a fixed eighth.
@@ -12,13 +12,13 @@ Testers, which are models, found ten ways in which a saved message of 0.5.0 stay
 
 ## Options that lost
 
-These were weighed by reading, and none was built.
+These were weighed by reading, unless they say otherwise.
 
 | option | why it lost |
 | --- | --- |
 | Delete the mirror's word altogether | A gateway that returns each morning would send its whole backlog by radio again. One test has 60 such texts, and allows 4 doubles |
 | Keep deleting on that word, and mark one more kind of return | It mends trial 211004176, and leaves a deletion that rests on every path having set a bit |
-| A new bit on disk for "kept, but exposed" | It changes a format, and saves only one repair at a restart |
+| Leave a brought message unflagged too | Each restart sent it by radio. This one was built |
 | Feed copies to the sync a few at a time, in order | A comparison after a restart queues every row inside the sync, so an emergency would wait behind those |
 
 ## Costs

@@ -6,8 +6,8 @@
 
 **Cause.** Its record had the flag that says another node has it, and only memory said that it still needed a copy.
 
-**Fix.** Only a handover or an app's taking it sets that flag now. A ward also keeps the copy of any resident's message that its mirror hands back.
+**Fix.** Its record now says that it stands alone, so a restart finds it exposed. A ward also keeps the copy of any resident's message that its mirror hands back.
 
 **Test.** `a_text_that_was_brought_from_another_gateway_keeps_its_copy_through_a_restart` in `crates/node/core/tests/node/mirrors/second_copies.rs`, and the script of this name.
 
-**Cost.** A restart sends such a text once, as a repair.
+**What failed.** The first fix left such a record unflagged. Each restart then sent it by radio as a repair.

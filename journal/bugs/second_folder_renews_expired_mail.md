@@ -8,4 +8,4 @@
 
 **Fix.** The folder keeps its clock on disk, as the store does.
 
-**Test.** The script `restarts_stop_ageing`.
+**Test.** `a_second_folders_copies_age_through_its_restarts` in `crates/node/core/tests/node/mirrors/second_copies.rs`. The script `restarts_stop_ageing` also passed once without the fix, so the cause of its failure was only read.

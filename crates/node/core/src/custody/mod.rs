@@ -143,7 +143,10 @@ impl<D: Disk> Custody<D> {
         for key in (0..custody.index.end() as u32).map(Key) {
             if custody.store.is_flagged(key) {
                 custody.stop_counting(key);
-                custody.exposure.set(key, false);
+                // One that its sender has brought stays exposed, as its record says.
+                if custody.index.get(key).is_none_or(|entry| !entry.is_own()) {
+                    custody.exposure.set(key, false);
+                }
             } else if custody.index.get(key).is_some_and(|entry| custody.is_origin_of(entry.fingerprint)) {
                 custody.exposure.set(key, true);
             }

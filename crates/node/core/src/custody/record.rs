@@ -83,7 +83,7 @@ pub struct Record {
     pub sender: Option<Sender>,
     /// It is exposed, and another node has let go of a copy on its word. So a mirror's word that it has sent one ends nothing.
     pub has_returned: bool,
-    /// It has no sender, and no other node keeps it for repair.
+    /// No other node is known to keep it for repair. With a sender, that means that she brought it from another gateway.
     pub stands_alone: bool,
     pub exemption: Exemption,
     pub is_first_version: bool,

@@ -232,3 +232,21 @@ fn known_issue_a_photo_gets_a_copy_across_a_slow_link() {
     assert!(quick, "the control");
     assert!(slow, "the photo has no copy");
 }
+
+#[test]
+fn a_second_folders_copies_age_through_its_restarts() {
+    let mut rig = Rig::line(&[64]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 64 << 20, 1).unwrap();
+    let (bob, text) = leave_file(&mut rig, 100);
+    run_with(&mut rig, &mut folder, 10);
+    rig.run_s(86_400);
+    run_with(&mut rig, &mut folder, 10);
+    // Both processes begin again at zero, and the node has lost its store.
+    let mut rig = Rig::line(&[64]);
+    rig.wipe(0);
+    neighbours(&mut rig);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 10);
+    assert!(is_shown(&mut rig, bob, 0, &text));
+    assert!((86_400..86_500).contains(&rig.apps[bob].deliveries()[0].age.as_secs()));
+}
