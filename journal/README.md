@@ -22,12 +22,15 @@ Each file records one design decision: the problem, the options that were tried 
 - [alerts-of-colleagues](alerts-of-colleagues.md): Revising another alerter's alert, and asking for the time
 - [text-compression](text-compression.md): Compressing one short text with a fixed model
 - [calls](calls.md): Tickets, the dispatchers' key, and moving on from a dark desk
+- [replies-from-the-value](replies-from-the-value.md): Showing a call's replies from its value alone
+- [cards-are-hearsay](cards-are-hearsay.md): Why only a key itself can state its home
 - [enrolment](enrolment.md): Enrolling with three desks, and how the others learn a name
 - [lifetime](lifetime.md): What else hung on 72 hours
 - [calls-at-gateways](calls-at-gateways.md): A call as one value that only gateways move
 
 ## The app and phones
 
+- [one-place](one-place.md): One stored place for an evacuee's calls and alerts
 - [app](app.md): One process for the page and the scripts
 - [app-safeguards](app-safeguards.md): Acting only on what was seen, and working on a full device
 - [app-link](app-link.md): Authenticating the link to a node, and letting emergencies pass
@@ -43,6 +46,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 ## Custody and storage
 
+- [second-copies](second-copies.md): A second copy of every saved message, which goes only on evidence
 - [custody](custody.md): Never letting go of the last copy
 - [mirror](mirror.md): A second disk for every saved text
 - [holders](holders.md): Who sends a text on when the node ahead dies
@@ -73,6 +77,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 ## Links and radios
 
+- [news-on-links](news-on-links.md): What news and refused mail may take of a link
 - [ip-carrier](ip-carrier.md): Custody over BPv7 and TCPCLv4
 - [large-bundles](large-bundles.md): Bundles that are larger than a link's window
 - [radio-link](radio-link.md): Batches on the radio link
@@ -122,6 +127,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 ## Bugs
 
+- [known-bugs](known-bugs.md): The state of each fault that was known at 0.5.0
 - [bugs/](bugs): One file for each bug: who found it, its cause, its fix and its test
 - [first-load](first-load.md): Keeping a walk-up phone's first load under 1.5 MB
 - [setting-up](setting-up.md): Absent desks, antennas, and how many storms a verdict needs

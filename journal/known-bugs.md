@@ -20,12 +20,12 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `a_message_that_could_arrive_is_shown` | Open | `known_issue_a_message_that_could_arrive_is_shown` | In one trial with many faults, a message that could have arrived was never shown. |
-| `a_saved_message_is_shown_in_a_trial_with_borders` | Open | `hung_mirror_drops_last_copy` | A mirror can delete the last copy of a saved message when a slow sync ends. That was the cause in trial 103100184. The trial came to pass before it was fixed, as its history changed. |
+| `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
 | `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
 | `mirror_copy_gone_past_4_mib` | Open | `known_issue_a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | A mirror whose disk fills keeps only 4 MiB of its copies, so the rest is lost if the gateway's disk then goes and the senders stay away. |
-| `resubmitted_text_has_no_mirror_copy` | Open | `resubmitted_text_has_no_mirror` | A text that an app hands in again gets no copy at the next mirror, so one more lost disk can lose it. |
+| `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
 | `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. The proof that any cure would cost forward secrecy has not been refuted. |
 | `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |

@@ -11,7 +11,7 @@ A model that wrote none of this code ran two and three counties of two nodes eac
 | A dispatcher is attached at a host | `calls` gave no sign that calls which wait at home don't follow her | It says so, and exits with 6 |
 | The county that is our refuge ends the treaty | Our next `treaty` dropped the refuge with no word, and `--renew` does not bring it back | It warns |
 | Both operators offer the same link at once | The plans agree after two more exchanges, with two links between those nodes. Mail passes | The reference says so |
-| A neighbour's file is too large for our radios | In the simulator, 4 MB held one hop for 52 hours. A file of 3 kB from our own resident waited 50 hours behind it, and a later one was refused. A text passed | [Open](../../docs/known-issues.md) |
+| A neighbour's file is too large for our radios | In the simulator, 4 MB held one hop for 52 hours. A file of 3 kB from our own resident waited 50 hours behind it, and a later one was refused. A text passed | [Open](../../README.md#known-issues) |
 
 ## What held
 

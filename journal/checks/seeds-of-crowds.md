@@ -10,7 +10,7 @@ A model traced five of the seven failures here. The other two are [96000632 and 
 | 96001773 | A text was called overdue 0.5 s early | Yes | Fixed |
 | 96002044, 96002086 | No disk held a bundle as its custodian | No | The audit was wrong, and both pass |
 
-The open one has a line in [the known issues](../../docs/known-issues.md), and a test that is expected to fail. The tests of all three causes are short stories that were written from the causes, so they need no luck.
+The open one has a line in [the known issues](../../README.md#known-issues), and a test that is expected to fail. The tests of all three causes are short stories that were written from the causes, so they need no luck.
 
 ## A full home sends no text on by radio
 

@@ -30,7 +30,7 @@ It has a hung disk and a corrupt record at the sender's gateway, as 73001284 has
 
 ## What stays, and why
 
-Each has a line in [the known issues](../../docs/known-issues.md) and a test that is expected to fail. All but the third are trials in `crates/lab/faults/tests/late`, of which the first two and the fourth are shrunk trials with their clocks or times changed.
+Each has a line in [the known issues](../../README.md#known-issues) and a test that is expected to fail. All but the third are trials in `crates/lab/faults/tests/late`, of which the first two and the fourth are shrunk trials with their clocks or times changed.
 
 1. **A call, if two clocks leap over 14 days.** Desks forget a closed call after that long. If the app sent it anyway, an old backup or a phone out of a drawer would bring a closed call back as open.
 2. **An alert, if the device is as fast as its gateway, or faster.** The whole of seed 61000522 now fails on an alert, with a device that is a year fast and a gateway 5.8 days. To doubt every gateway that is behind would sound stale alerts after each power loss, which is far more common. The gateway's neighbours could tell the two apart.

@@ -17,7 +17,7 @@ def words(tab):
 
 quay, phone = walk_up()
 if not CONTROL:
-    fill_disk(100_000)
+    fill_disk(20_000)
 call_for_help(phone, "The roof is off")
 assert until(lambda: "Shown at a desk" in phone.words(), 60), phone.words()
 assert CONTROL or "temporary identity" in phone.words(), phone.words()

@@ -19,7 +19,7 @@ phone.js(
 for kind in ("mousePressed", "mouseReleased"):
     phone.call("Input.dispatchMouseEvent", type=kind, x=800, y=500, button="left", clickCount=1)
 if not CONTROL:
-    fill_disk(100_000)
+    fill_disk(20_000)
 call_for_help(phone, "The roof is off")
 assert until(lambda: "Shown at a desk" in phone.words(), 60), phone.words()
 assert CONTROL or "temporary identity" in phone.words(), phone.words()

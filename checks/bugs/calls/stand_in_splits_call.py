@@ -10,7 +10,7 @@ from rig import CONTROL, finish, until
 
 quay, phone = walk_up()
 if not CONTROL:
-    fill_disk(100_000)
+    fill_disk(20_000)
 
 call_for_help(phone, "The roof is off")
 assert until(lambda: lines("maria", "calls"), 60), phone.words()

@@ -23,7 +23,7 @@ assert send(
 phone.js("[...document.querySelectorAll('dialog')].forEach(it => it.close())")
 time.sleep(3)
 if not CONTROL:
-    fill_disk(100_000)
+    fill_disk(20_000)
 call_for_help(phone, "The roof is off")
 assert until(lambda: "Shown at a desk" in phone.words(), 60), phone.words()
 assert CONTROL or "temporary identity" in phone.words(), phone.words()

@@ -1,7 +1,7 @@
 // The planner's page, in a real browser.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -33,7 +33,12 @@ Dale;gateway;53,98;-4,30;600;north
 test("the plan says what to add, where, and what a lost site does", async (context) => {
   const [cwd, browser] = [mkdtempSync(join(tmpdir(), "harbor-")), await launch()];
   context.after(() => browser.close().then(() => rmSync(cwd, { recursive: true })));
-  const harbor = (/** @type {string} */ words) => execFileSync(HARBOR, words.split(" "), { cwd, stdio: "pipe" });
+  const harbor = (/** @type {string} */ words) => {
+    const { status, stdout, stderr } = spawnSync(HARBOR, words.split(" "), { cwd, encoding: "utf8" });
+    const hasFailingDesign = stdout.includes("The page is") && !stdout.includes("It carries the storm");
+    assert.equal(status, Number(hasFailingDesign), stderr);
+    return stdout;
+  };
   const link = pathToFileURL(join(cwd, "plan.html")).href;
   const page = await browser.newPage({ ...LAPTOP, javaScriptEnabled: false });
   const card = (/** @type {string} */ name) => page.locator("section", { has: page.getByRole("heading", { name }) });
