@@ -10,4 +10,4 @@
 
 **Tests.** `a_run_with_a_call_or_alert_that_waits_is_unfinished_until_its_end_and_then_names_it` in `harbor-check`, and the script.
 
-**Cost.** An unshown call now exits with 0, as an unshown emergency does, unless a limit such as `--max radio_call_p100_s=60` is given.
+**Cost.** An unshown call now exits with 0, as an unshown emergency does, unless `--max unshown=0` is given, which now counts calls.

@@ -94,7 +94,8 @@ impl Figures {
             ("local_refused", count(&|entry| entry.is_refused() && is_local(entry))),
             (
                 "unshown",
-                count(&|entry| entry.shown == NEVER && !entry.is_refused() && !entry.is_superseded()),
+                count(&|entry| entry.shown == NEVER && !entry.is_refused() && !entry.is_superseded())
+                    + ledger.calls.iter().filter(|call| call.first_shown == NEVER).count() as f64,
             ),
             (
                 "accepted_unshown",

@@ -4,13 +4,45 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Class, Envelope, Kind, Route};
 use harbor_region::NodeId;
+use harbor_store::MemoryDisk;
 
-use crate::rig::Rig;
+use crate::rig::{FIBER, Rig, WIFI, region};
 
 const HOUR_S: u64 = 3600;
 
 fn has_all(rig: &Rig, app: usize, mail: &[Envelope]) -> bool {
     mail.iter().all(|envelope| rig.apps[app].copies_of(envelope) > 0)
+}
+
+/// Ben lives at node 0 and shelters at node 3, whose mirror is node 2. Ana has left him a text and an emergency there,
+/// five hours ago.
+fn old_mail_at_a_shelter() -> (Rig, usize, [Envelope; 2]) {
+    let mut rig = Rig::new(region(&[64; 4], &[(0, 3, FIBER), (0, 1, WIFI), (3, 2, WIFI), (0, 2, FIBER)]));
+    let (ana, ben) = (rig.resident(3), rig.resident(0));
+    rig.attach(ben, 3);
+    rig.detach(ben);
+    rig.run_s(2);
+    let mail = [Kind::Normal, Kind::Emergency].map(|kind| rig.post(ana, ben, kind));
+    rig.run_s(2);
+    rig.detach(ana);
+    rig.run_s(5 * HOUR_S);
+    assert_eq!(rig.status(3).mirror.as_deref(), Some("n2"));
+    (rig, ben, mail)
+}
+
+#[test]
+fn old_mail_that_a_mirror_sends_or_hands_back_follows_one_who_has_moved_meanwhile() {
+    for shelter_returns in [false, true] {
+        let (mut rig, ben, mail) = old_mail_at_a_shelter();
+        let (_, mirror) = (rig.kill(3), rig.kill(2));
+        rig.run_s(40);
+        rig.attach(ben, 1);
+        shelter_returns.then(|| rig.start(3, MemoryDisk::default()));
+        rig.run_s(HOUR_S / 2);
+        rig.start(2, mirror);
+        rig.run_s(90);
+        assert!(has_all(&rig, ben, &mail), "the shelter returns: {shelter_returns}");
+    }
 }
 
 /// Gives a node an emergency that a keeper forwarded to it five hours ago.

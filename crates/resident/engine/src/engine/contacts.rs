@@ -120,6 +120,7 @@ impl Engine {
         let (claimed, printed) = self.their_card(text)?;
         let (card, is_walk_up) = (self.checked_card(printed)?, printed.is_walk_up);
         if name.trim().is_empty()
+            && self.store.contact(&card.key)?.is_none_or(|known| known.name != claimed.trim())
             && self.store.group_names()?.iter().any(|it| it.is_accepted && it.was_known_as(claimed.trim()))
         {
             return Err(Problem::invalid(

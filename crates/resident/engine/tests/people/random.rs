@@ -98,7 +98,7 @@ fn only_what_ben_sends_changes_how_he_is() {
                         .unwrap();
                 }
                 4 | 5 => _ = street.send_item(ANA, "Ben", item, &words),
-                6 if step % 4 == 0 => {
+                6 => {
                     let backup = street.back_up(ANA);
                     street.restore(ANA, backup);
                     street.start(ANA);
@@ -108,11 +108,14 @@ fn only_what_ben_sends_changes_how_he_is() {
                 way => {
                     let (before, contact) = (state_of_ben(&mut street), ["Ben", &group][roll(2)]);
                     let mut lines = street.lines_with(ANA, contact);
-                    lines.retain(|it| !it.is_open && (way == 7 || roll(2) == 0));
+                    let kept =
+                        Vec::from_iter(lines.extract_if(.., |it| it.is_open || way != 7 && roll(2) != 0));
                     match way {
                         7 => street.order(ANA, Command::Clear { contact: contact.into(), revision: None }),
                         _ => lines.iter().for_each(|it| street.order(ANA, Command::Erase { message: it.id })),
                     }
+                    // A need that was repeated after a restore has its words in two lines.
+                    lines.retain(|it| kept.iter().all(|other| other.text != it.text));
                     erased.extend(lines.into_iter().filter_map(|it| it.text));
                     assert_eq!(state_of_ben(&mut street), before);
                     street.order(
@@ -124,7 +127,10 @@ fn only_what_ben_sends_changes_how_he_is() {
             let ben: Relative = street.relative(ANA, "Ben");
             let shown = (ben.needs.len(), ben.is_safe, ben.emergency.is_some(), ben.is_from_backup);
             assert_eq!(shown, (needs, is_safe, is_in_danger, is_old), "step {step}");
-            assert!(erased.iter().all(|words| !format!("{ben:?}").contains(words)));
+            assert!(
+                erased.iter().all(|words| !format!("{ben:?}").contains(words)),
+                "step {step}, {erased:?}: {ben:?}"
+            );
         }
     }
 }
