@@ -54,7 +54,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. The app states that doubt, and the proof that it can't know has not been refuted. |
 | `resubmitted_emergency_unlisted` | Open | `known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | No node lists an emergency that an app has handed in again and that then sticks at a relay. |
 | `evacuees_emergency_unlisted` | Open | `known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | No node lists a stuck emergency for an evacuee if someone within reach shares her mailbox. |
-| `stick_copy_raises_stuck_warning` | Open | `carried_emergency_stays_stuck` | A node can warn that an emergency can't leave although a stick has delivered it. The script shows the same warning. That it has the cause of the one in the upgrade runs was not checked. |
+| `stick_copy_raises_stuck_warning` | Fixed where IP reaches the node | `carried_emergency_stays_stuck` | A node with no links can't know that a stick has delivered its copy, and still warns. |
 | `planner_verdict_rests_on_chance` | Untested | | Chance can turn the planner's verdict on a design that is near its limit of 5 s. |
 
 ## Secrecy
@@ -98,7 +98,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `any_one_disk_is_overstated` | Open | `video_has_one_disk` | A file that would take over 30 s to reach the mirror gets no copy there, so one lost disk can lose it. |
+| `any_one_disk_is_overstated` | Open | `known_issue_a_photo_gets_a_copy_across_a_slow_link` | [A fix](bugs/video_has_one_disk.md) has narrowed it to links under about 44 kbit/s. |
 | `forgotten_message_expires_in_silence` | Open | `known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks` | Nobody reports the expiry of a message that its sender's restored backup lacks. |
 | `group_post_has_all_five_promises` | No bug | | Nothing is lost, and the gap in the group says that it may be for either conversation. |
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |

@@ -1,4 +1,4 @@
-//! Trials that still fail. They are saved in `tests/late`, and each has a line in `docs/known-issues.md`.
+//! Trials that still fail. They are saved in `tests/late`, and each has a line in the README.
 
 use crate::stranded::play_open;
 
