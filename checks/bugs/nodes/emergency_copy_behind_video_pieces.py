@@ -6,7 +6,7 @@ import os
 import shutil
 import time
 
-from apps import resident
+from apps import friends, resident
 from core_rig import at, counts, open_at, received, site, start_all
 from proxies import Narrow
 from regions import link, region
@@ -19,7 +19,8 @@ region(
     link("hall", "school").replace("10_000_000", "64_000"),
 )
 hall, _ = start_all("hall", "school")
-ana, ben, cai, dee = (resident(who, "hall") for who in ("ana", "ben", "cai", "dee"))
+ana, ben = friends("hall", "hall")
+cai, dee = resident("cai", "hall"), resident("dee", "hall")
 eve = resident("eve", "school")
 open("video.bin", "wb").write(os.urandom(8_000_000)), open("photo.bin", "wb").write(os.urandom(1_000_000))
 time.sleep(4)
@@ -33,7 +34,7 @@ time.sleep(int(os.environ.get("WAIT", 8)))
 held = f"School mirrored {counts(1)['mirrored_bytes']} B"
 kill(hall), shutil.rmtree("cove/nodes/hall")
 open_at(1, "ben")
-is_shown = until(lambda: time.sleep(1) or received("ben", ana), 90)
+is_shown = until(lambda: time.sleep(1) or received("ben", ana), 75)
 finish(
     is_shown, "the saved emergency outlives one gateway", f"shown={bool(is_shown)}; before the loss {held}"
 )

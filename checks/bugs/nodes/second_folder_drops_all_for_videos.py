@@ -8,14 +8,14 @@ import time
 from pathlib import Path
 
 import isolated  # noqa: F401
-from apps import app, lines, page, resident, send
+from apps import app, friends, lines, page, resident, send
 from folders import DATA, ETC, mount
 from nodes import node_status, start_node
 from regions import gateway, region
 from rig import CONTROL, finish, kill, until
 
 region(gateway("quay", 0, storage_mib=256))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
+ana, ben = friends("quay", "quay")
 shutil.copytree(ETC, "etc")
 mount("-t", "tmpfs", "-o", f"size={160 if CONTROL else 80}m", "card", ETC)
 shutil.copytree("etc", ETC, dirs_exist_ok=True)
