@@ -383,6 +383,9 @@ fn two_running_counties_carry_mail_take_in_an_evacuee_whose_county_is_gone_and_p
     office.until_said("watch hill --once", "border with bay: down")?;
     office.run("app --folder ben send --to Ana Safe?")?;
     office.start(&format!("app --folder ana --gateway 127.0.0.1:{} follow", port + PORTS_EACH + 4))?;
+    // A command that came first would host the app itself, which would then start again with no gateway.
+    let is_running = || std::os::unix::net::UnixStream::connect(office.path("ana/app.sock")).is_ok();
+    office::until("true", || Ok(is_running().to_string()))?;
     office.until("app --folder ana list Ben", "Safe?")?;
     office.run("app --folder ana send --to Ben Sheltered --until delivered")?;
     assert!(!office.run("app --folder ana status")?.contains("No gateway in reach"));

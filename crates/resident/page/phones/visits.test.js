@@ -198,6 +198,7 @@ test("a walk-up phone calls in two other counties, and its browser is killed aft
   const { ana, reopen } = await resident("walk-up phone");
   await ana.isTold(/at quay/);
   await ana.page.close();
+  const called = new Set();
   for (const [place, desk, name] of /** @type {const} */ ([
     ["ford", "host", "Marsh"],
     ["pass", "far-host", "Ridge"],
@@ -206,7 +207,8 @@ test("a walk-up phone calls in two other counties, and its browser is killed aft
     const words = `We need insulin, for ${++count} days`;
     county.walkTo(place);
     const visitor = await reopen();
-    await visitor.isTold(new RegExp(`(calls itself|You are visiting) “${name}”`));
+    await visitor.isTold(new RegExp(`(calls itself${called.has(name) ? "|You are visiting" : ""}) “${name}”`));
+    called.add(name);
     await visitor.call(words);
     await visitor.sees(words);
     await phone.kill();

@@ -537,6 +537,7 @@ export default {
     "这不是接入点地址，例如 10.73.0.1:4557",
   ],
   "this is too long to search for": ["es demasiado largo para buscarlo", "sa a twò long pou chèche", "搜索内容过长"],
+  "that label is in use": ["esa etiqueta ya está en uso", "etikèt sa a deja sèvi", "该标签已被使用"],
   "this message has not failed": ["este mensaje no ha fallado", "mesaj sa a pa echwe", "此消息并未发送失败"],
   "this text has {bytes} bytes, and may have 1 to {most}": [
     "este texto tiene {bytes} bytes, y puede tener de 1 a {most}",

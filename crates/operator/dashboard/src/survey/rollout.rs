@@ -79,6 +79,9 @@ fn other_withdrawn_keys(plan: &Plan, running: &Plan) -> Vec<String> {
     let desks = old.desks.iter().filter(|desk| new.desks.iter().all(|kept| kept.key != desk.key));
     let alerters =
         old.alerters.iter().filter(|alerter| new.alerters.iter().all(|kept| kept.key != alerter.key));
+    let is_voided =
+        |key| running.alerter_left_s(key).is_some() && plan.alert_signers().all(|it| it.key != *key);
+    let alerters = alerters.chain(running.alert_signers().filter(|former| is_voided(&former.key)));
     (renewed.map(|node| format!("the old key of {}", old.node(node).name)))
         .chain(desks.map(|desk| format!("the dispatcher {}", desk.name)))
         .chain(alerters.map(|alerter| format!("the alerter {}", alerter.name)))

@@ -20,6 +20,7 @@ fn journey(seed: u64) {
     let (mut wifi, mut place, mut threads) = (None, BAY, Vec::new());
     // What she has said since she last had a gateway, and what she was warned of then.
     let (mut unheard, mut warnings) = (Vec::new(), Vec::new());
+    let mut made = Vec::new();
     for step in 0..STEPS {
         let (words, deed) = (format!("Words {step}"), rng.random_range(0..10));
         let context = format!("seed {seed}, step {step}, deed {deed}");
@@ -33,6 +34,7 @@ fn journey(seed: u64) {
             4 | 5 => {
                 threads.push(coast.desks(ana));
                 coast.call(ana, &words);
+                made.push((coast.desks(ana), words.clone()));
                 unheard.push(words);
             }
             6 if !threads.is_empty() => {
@@ -54,6 +56,7 @@ fn journey(seed: u64) {
             8 if unheard.is_empty() && (place != HILL || !coast.texts(HILL, "").is_empty()) => {
                 coast.restore(ana);
                 threads.clear();
+                made.clear();
                 coast.go(ana, wifi);
             }
             _ => coast.sign(rng.random_range(0..3), |_| {}),
@@ -65,6 +68,12 @@ fn journey(seed: u64) {
             coast.texts(HILL, "").is_empty() || visits.contains(&coast.network(HILL)),
             "an open call is hidden: {context}"
         );
+        for (network, words) in made.iter().filter(|(network, _)| !network.is_empty()) {
+            assert!(
+                visits.contains(network) || coast.texts(BAY, "").contains(words),
+                "{words} is hidden: {context}"
+            );
+        }
         coast.run_s(10);
         warnings = match (place, wifi) {
             (HILL, Some(_)) => Vec::from_iter(order.iter().map(|it| it.wordings[0].text.clone())),
