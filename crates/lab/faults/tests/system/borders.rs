@@ -222,29 +222,35 @@ fn a_node_beyond_a_hop_by_radio_keeps_mail_from_one_neighbour_while_another_floo
     story.play(5 * HOUR_S, &["unshown=200"]);
 }
 
+/// Each case with borders by which the county between can send mail back, and with borders by which it can't.
+fn with_either_border<T: Copy>(cases: &[T]) -> impl Iterator<Item = (&'static str, T)> {
+    [WIFI, NO_WAY_BACK].into_iter().flat_map(move |border| cases.iter().map(move |&case| (border, case)))
+}
+
 /// The nearer of two ways is through a county that takes mail and keeps it, as its one link is shut for a week.
-fn county_between() -> Story {
+fn county_between(border: &str) -> Story {
     let shut = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 604800, for_s = 30";
-    let near = [(0, 1, NO_WAY_BACK), (1, 2, shut), (2, 3, NO_WAY_BACK)];
+    let near = [(0, 1, border), (1, 2, shut), (2, 3, border)];
     let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
     story("abbcddd", [0, 3], &[&near[..], &far].concat(), &[])
 }
 
 #[test]
 fn mail_and_its_receipts_go_round_a_county_that_takes_them_and_passes_nothing_on() {
-    for (class, repairs) in [(Class::Emergency, 2), (Class::Normal, 1)] {
-        let mut story = county_between();
+    for (border, (class, repairs)) in with_either_border(&[(Class::Emergency, 2), (Class::Normal, 1)]) {
+        let mut story = county_between(border);
         story.send_as(class, 1000, [ANN, BOB], 60);
-        assert!(count(&story.play(HOUR_S, &SETTLED), "repairs_by_radio") >= repairs);
+        assert!(count(&story.play(HOUR_S, &SETTLED), "repairs_by_radio") >= repairs || border == WIFI);
     }
 }
 
 #[test]
 fn a_county_between_that_is_wiped_or_destroyed_loses_nothing_though_the_sender_has_left() {
     // Bob lives beyond that county, or has fled there from Ann's own node.
-    for (is_destroyed, home) in [(false, 3), (true, 3), (false, 0), (true, 0)] {
+    for (border, (is_destroyed, home)) in with_either_border(&[(false, 3), (true, 3), (false, 0), (true, 0)])
+    {
         let hourly = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 3600, for_s = 300";
-        let near = [(0, 1, NO_WAY_BACK), (1, 2, hourly), (2, 3, NO_WAY_BACK)];
+        let near = [(0, 1, border), (1, 2, hourly), (2, 3, border)];
         let far = [(0, 4, WIFI), (4, 5, WINDOW), (5, 6, WINDOW), (6, 3, WIFI)];
         let mut story = story("abbcddd", [0, home], &[&near[..], &far].concat(), &[]);
         story.go(10, BOB, 3);
@@ -257,14 +263,14 @@ fn a_county_between_that_is_wiped_or_destroyed_loses_nothing_though_the_sender_h
         if !is_destroyed {
             story.at(1021, Action::Start { nodes, disk: StartDisk::Empty });
         }
-        assert!(count(&story.play(5 * HOUR_S, &["unshown=0"]), "repairs_by_radio") >= 4);
+        assert!(count(&story.play(5 * HOUR_S, &["unshown=0"]), "repairs_by_radio") >= 4 || border == WIFI);
     }
 }
 
 #[test]
 fn an_evacuees_notes_and_her_mail_go_round_a_county_that_passes_nothing_on() {
-    for writer_at in [0, 4] {
-        let mut story = county_between();
+    for (border, writer_at) in with_either_border(&[0, 4]) {
+        let mut story = county_between(border);
         story.crowd = vec![writer_at];
         story.go(1000, ANN, 3);
         story.send(2000, [ResidentId(3), ANN], 60);
@@ -275,8 +281,10 @@ fn an_evacuees_notes_and_her_mail_go_round_a_county_that_passes_nothing_on() {
 /// The other way takes at most ten minutes.
 #[test]
 fn a_text_soon_goes_round_a_county_that_passes_nothing_on() {
-    let mut story = county_between();
-    story.send(1000, [ANN, BOB], 60);
-    let wait_s = crate::fairness::shown_s(&story.play(3 * HOUR_S, &SETTLED), ANN) - 1000;
-    assert!(wait_s < 45 * 60, "the text waits for a repair, for {wait_s} s");
+    for border in [WIFI, NO_WAY_BACK] {
+        let mut story = county_between(border);
+        story.send(1000, [ANN, BOB], 60);
+        let wait_s = crate::fairness::shown_s(&story.play(3 * HOUR_S, &SETTLED), ANN) - 1000;
+        assert!(wait_s < 45 * 60, "the text waits for a repair, for {wait_s} s");
+    }
 }
