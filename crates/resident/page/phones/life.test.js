@@ -286,7 +286,7 @@ test("a full phone acknowledges nothing that it can't keep, and still calls for 
   await ana.sees("Ben: are you safe?");
 
   await ana.page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("junk").onsuccess = resolve)));
-  await until(async () => (await county.list("ben", "Ana")).at(-1)?.state === "delivered");
+  await until(async () => (await county.list("ben", "Ana")).slice(-3).every(({ state }) => state === "delivered"));
   await talk("there is room again");
   assert.equal(await lines("film.bin").count(), 3);
   await phone.close();

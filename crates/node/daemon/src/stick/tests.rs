@@ -35,9 +35,9 @@ async fn import(path: &Path) -> Vec<u32> {
 }
 
 #[tokio::test]
-async fn an_import_takes_up_where_the_last_found_no_room_and_then_begins_again() {
+async fn an_import_takes_up_where_the_last_found_no_room_until_one_finds_nothing_left() {
     let folder = tempfile::tempdir().unwrap();
-    for taken in [&[0, 1][..], &[2], &[0, 1]] {
+    for taken in [&[0, 1][..], &[2], &[], &[0, 1]] {
         assert_eq!(import(folder.path()).await, taken);
     }
 }
