@@ -117,8 +117,20 @@ impl<S: Storage> Client<S> {
     /// Whether a copy of a post has yet to be sealed: any, or else this draft or one that must go before it.
     pub fn has_unsealed_post(&self, up_to: Option<u64>) -> Result<bool, Error> {
         let serials = match up_to.map(|serial| (serial, self.outbox.get(serial))) {
-            Some((serial, Some(draft))) if draft.class != Class::Emergency => {
-                Vec::from_iter(self.outbox.drafts_for(draft.handle).filter(|&it| it <= serial))
+            Some((serial, Some(draft))) => {
+                let mut serials =
+                    Vec::from_iter(self.outbox.drafts_for(draft.handle).filter(|&it| it <= serial));
+                if draft.class == Class::Emergency {
+                    // It passes posts, but must not get its number before an earlier text of its own conversation.
+                    let is_text = |&it: &u64| {
+                        self.outbox.get(it).is_some_and(|it| {
+                            it.class != Class::Emergency && it.id < MessageId::FIRST_OF_GROUPS
+                        })
+                    };
+                    let last_text = serials.iter().copied().filter(is_text).max();
+                    serials.retain(|&it| Some(it) <= last_text);
+                }
+                serials
             }
             Some(_) => Vec::new(),
             None => self.outbox.drafts().collect(),
