@@ -1,0 +1,44 @@
+"""No link is cut. The day alerter opens a flood warning for both shores and its update "Leave now", and closes her app. The night alerter opens the next
+update, "Stay indoors", which also refers to the warning, and then the office's all-clear for the north, and closes hers. The day alerter starts her app,
+and does nothing else. Right: the north stays clear. Her app signs the replaced "Leave now" anew there. (CONTROL: her app stays closed.)"""
+
+import time
+
+from apps import resident, take_plan
+from calls_rig import alerts, keep_apart, start
+from desks import attach
+from office import box, cap, headlines, placed_info, two_shores
+from regions import sign
+from rig import CONTROL, finish, harbor, stop, until
+
+two_shores()
+harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
+sign(), take_plan("desk", "night")
+resident("nia", "north"), resident("sam", "south")
+keep_apart(north=["desk", "nia"], south=["night", "sam"])
+start("north", "south")
+day = attach("desk", 0)
+night, _ = attach("night", 1), attach("nia", 2)
+BOTH, NORTH, SOUTH = ("Both shores", box(43.9, 44.4)), ("North", box(44.2, 44.4)), ("South", box(43.9, 44.1))
+SENT = {"one": -30, "two": -25, "three": -20, "four": -15, "five": -10}
+
+
+def issue(who, name, kind, references, *blocks):
+    infos = [placed_info(words, *place) for words, place in blocks]
+    done = cap(name, SENT[name], kind, [(it, SENT[it]) for it in references], *infos, who=who)
+    assert done.returncode == 0, done.stderr
+    time.sleep(4)
+
+
+issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
+issue("desk", "two", "Update", ["one"], ("Leave now", BOTH))
+stop(day)
+issue("night", "three", "Update", ["one"], ("Stay indoors", BOTH))
+assert until(lambda: headlines("nia") == ["Stay indoors"], 30)
+issue("night", "four", "Cancel", ["one", "three"], ("All clear", NORTH))
+assert until(lambda: not headlines("nia"), 30)
+stop(night)
+if not CONTROL:
+    attach("desk", 3)
+until(lambda: time.sleep(1) or headlines("nia"), 20), time.sleep(10)
+finish(not headlines("nia"), "no order is in force in the north", f"Nia has {alerts('nia')}")
