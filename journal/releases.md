@@ -1,5 +1,17 @@
 # Each release against the one before
 
+## The fixes after 0.5.0 against 0.5.0
+
+This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an idle machine with 32 cores. Every run held, and left no text unshown.
+
+| | 0.5.0 | f00efb6d |
+| --- | --- | --- |
+| Emergency p99, s | 3.72, 3.24, 2.98 | 3.05, 3.29, 3.25 |
+| First texts' p99, s | 451 to 456 | 442 to 453 |
+| The simulator's processor time, median and range, s | 505 (496 to 545) | 555 (529 to 563) |
+
+The storm on 750 real processes, `lost-gateways` and the long runs of fault seeds were not repeated.
+
 ## 0.5.0 against its targets
 
 0.4.0 is 2b729214. **Most figures here are from builds on the way to 0.5.0, and were not measured again on the last one.** Each linked entry names its build and seeds. Waits are in seconds, on `grid` with `sx1262` unless a row says otherwise.

@@ -1,0 +1,12 @@
+# Saved texts stay on one disk behind a video's copy on a busy slow link
+
+**Found by** a tester, which is a model, on real processes with the fixes after 0.5.0. These are its notes.
+
+- **Class:** LOSS. It breaks N1, and N2, which lets only a large file's copy come later.
+- **Trigger:** plain use on a mirror link of 64 kbit/s, and one lost gateway.
+- **Steps:** a video waits at Hall for a phone that is off, and a photo is crossing to School. Ana saves 20 texts in about 20 s. Hall is destroyed 3 s after the last.
+- **Effect:** all 20 are lost, and no problem was listed. In a run that let Hall live, their copies came about 40 s after the first "Saved". None is lost with no photo crossing, or at 256 kbit/s (one run each).
+- **Cause (read):** `post::pace` allows two messages under way on a slow link, and `Holder::feed_files` (`node/core/src/mirror/holders.rs`) fills both with pieces of 16 KiB. News now has a quarter of a link that carries a file, so a piece takes 8 s, though `Holder::has_room` admitted the video as a piece would take 2 s. School gained nothing for over 14 s at a time, which suggests that pieces also time out and are repeated. `emergency_copy_behind_video_pieces` looks related.
+- **Repeats:** 2 of 2. The control passes. **0.5.0 passes: a regression.**
+
+**It is open,** and no fix has been tried. Its script, `text_copy_behind_video_copy`, is expected to fail.
