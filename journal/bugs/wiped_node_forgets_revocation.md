@@ -18,4 +18,4 @@
 
 **Cost.** A start takes 2 s longer if a neighbour's address swallows packets, and up to 20 s more while a later plan comes. The plan takes up to twice its size more on disk.
 
-**What is left.** A node that has lost both folders, and has only a radio or neighbours that dial it, runs its installed plan until the later one has come, and 15 s more, as `rebuilt_hub_trusts_revoked_node` shows. So does any node for 5 minutes if the later plan retunes its radio and it has never run that plan.
+**What is left.** A node that has lost both folders, and has only a radio or neighbours that dial it, runs its installed plan until the later one has come. It then [shuns a revoked neighbour at once](rebuilt_hub_trusts_revoked_node.md).

@@ -7,6 +7,7 @@ mod bulletins;
 mod health;
 mod io;
 mod rollout;
+mod shunning;
 mod status;
 mod stick;
 
@@ -15,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use harbor_bundle::{Bundle, Instant};
-use harbor_carrier::{Carrier, ContactState};
+use harbor_carrier::{Carrier, ContactState, SegmentId};
 use harbor_health::{Board, Heard};
 use harbor_modem::ModemEvent;
 use harbor_node::Node;
@@ -31,6 +32,7 @@ use rand_chacha::ChaCha20Rng;
 
 use bulletins::Bulletins;
 use rollout::Rollout;
+use shunning::{Shunned, Shunning};
 use stick::Stick;
 
 pub use harbor_health::HealthStatus;
@@ -71,6 +73,8 @@ pub struct Stack<D> {
     board: RefCell<Board>,
     bulletins: Bulletins,
     rollout: Rollout,
+    shunned_links: Shunned,
+    shunned_radios: Shunned,
     adoption: Option<Adoption>,
     machine: Machine,
     opened: Instant,
@@ -93,6 +97,8 @@ impl<D: Disk> Stack<D> {
         Ok(Self {
             bulletins: Bulletins::open(now, spread, &mut node),
             rollout: Rollout::new(id),
+            shunned_links: Shunned::default(),
+            shunned_radios: Shunned::default(),
             adoption: None,
             node,
             streams,
@@ -167,8 +173,10 @@ impl<D: Disk> Stack<D> {
         loop {
             let riders: &[&RefCell<dyn Rider>] = &[&self.bulletins.spread, &self.board];
             let region = &self.config.plan.region;
-            let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, region, now };
-            let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, region, now };
+            let streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, region, now };
+            let radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, region, now };
+            let mut streams = Shunning(streams, &mut self.shunned_links);
+            let mut radio = Shunning(radio, &mut self.shunned_radios);
             self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
             if !(self.stick.drive(now, &mut self.node, &self.bulletins) | self.drive_bulletins(now)) {
                 return;
@@ -178,12 +186,18 @@ impl<D: Disk> Stack<D> {
 
     /// True if it may have given the store or a carrier something to do.
     fn drive_bulletins(&mut self, now: Instant) -> bool {
-        let has_news = self.bulletins.spread.get_mut().drive(now);
+        let mut has_news = self.bulletins.spread.get_mut().drive(now);
         while let Some((_, segment)) = self.bulletins.spread.get_mut().poll_answered() {
             self.rollout.handle_answer(ChannelId(segment.0));
         }
         if let Some((signed, plan)) = self.bulletins.drive(now, &mut self.node) {
-            self.rollout.handle_newer(now, signed, &plan, &self.config.plan);
+            let (me, current) = (self.config.id, &*self.config.plan);
+            if self.rollout.handle_newer(now, signed, &plan, current) {
+                let (links, channels) = (current.region.links.iter(), current.region.channels.iter());
+                self.shunned_links.handle_newer(me, (current, &plan), links.map(|it| [it.a, it.b]));
+                self.shunned_radios.handle_newer(me, (current, &plan), channels.map(|it| &it.members));
+                has_news = true;
+            }
             self.stick.handle_newer(*plan);
         }
         self.adoption = self.rollout.poll_adoption(now, || self.rng.random()).or(self.adoption.take());
@@ -272,7 +286,8 @@ impl<D: Disk> Stack<D> {
         let links = own.map(|(id, link)| LinkStatus {
             name: link.name.clone(),
             peer: region.node(if link.a == me { link.b } else { link.a }).name.clone(),
-            up: !matches!(self.streams.state(id), ContactState::Down | ContactState::Unheard),
+            up: !matches!(self.streams.state(id), ContactState::Down | ContactState::Unheard)
+                && !self.shunned_links.is_on(SegmentId(id.0)),
             unheard: self.streams.state(id) == ContactState::Unheard,
             suspect: self.streams.state(id) == ContactState::Suspect,
             peer_version: self.streams.other_version(id),
@@ -366,6 +381,7 @@ impl<D: Disk> Stack<D> {
         self.board.get_mut().handle_graph(atlas.graph.clone());
         self.bulletins.spread.get_mut().handle_graph(now, atlas.graph.clone(), news_room(&plan));
         self.config.foreign_links = foreign_links;
+        (self.shunned_links, self.shunned_radios) = Default::default();
         self.streams.set_plan(now, &plan, foreign(&self.config));
         self.stick.set_plan(plan.clone());
         (self.config.plan, self.config.atlas) = (plan, atlas);

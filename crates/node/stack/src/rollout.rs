@@ -133,11 +133,11 @@ impl Rollout {
         self.next_probe = now + PASS_ON;
     }
 
-    /// `new` has spread to this node, which runs `current`.
-    pub fn handle_newer(&mut self, now: Instant, signed: Bytes, new: &Plan, current: &Plan) {
+    /// `new` has spread to this node, which runs `current`. True if it is to be taken up.
+    pub fn handle_newer(&mut self, now: Instant, signed: Bytes, new: &Plan, current: &Plan) -> bool {
         self.refusal = None;
         if new.serial <= current.serial {
-            return;
+            return false;
         }
         let fault = match new.succeeds(current) {
             Err(error) => Some(error.to_string()),
@@ -147,11 +147,12 @@ impl Rollout {
         };
         if let Some(fault) = fault {
             self.refusal = Some(format!("plan {} has come, and is not taken up: {fault}", new.serial));
-            return;
+            return false;
         }
         let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.1);
         let retunes = parts_neighbours(self.me, &old, &new.region.channels);
         self.waiting = Some((now + if retunes { PASS_ON_BEFORE_RETUNING } else { PASS_ON }, signed));
+        true
     }
 
     /// `luck`, from 0 to 1, keeps two neighbours from changing over in step, each to where the other is not.

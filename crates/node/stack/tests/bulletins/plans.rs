@@ -63,6 +63,21 @@ fn a_node_that_is_revoked_by_mistake_says_so_and_takes_the_next_plan() {
 }
 
 #[test]
+fn a_node_hands_no_mail_to_a_neighbour_whom_a_waiting_plan_revokes() {
+    for is_revoked in [false, true] {
+        let (mut region, mut net) = (chain(3), Net::new(&chain(3)));
+        region.nodes[1].revoked = is_revoked;
+        net.ask(0, Publish(sign(&region, 2)));
+        net.send_mail(0, 1);
+        net.run(14);
+        assert_eq!(net.serials(), [1; 3]);
+        assert_eq!(net.status(1).node.in_mailboxes == 0, is_revoked);
+        net.run(60);
+        assert_eq!(net.serials()[2], 2, "the plan still crosses it");
+    }
+}
+
+#[test]
 fn a_tuning_that_reaches_nobody_falls_back_until_a_better_one_comes() {
     let (mut region, mut net) = (chain(3), Net::new(&chain(3)));
     let rates =
