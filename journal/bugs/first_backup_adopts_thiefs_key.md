@@ -12,4 +12,4 @@ Found by the tester `second-look`, a model.
 
 **Cost.** After a lost folder, each node that was added since the spare was made must be named once.
 
-**Left.** A folder with only the operator's key and a copied plan has nothing to compare it with.
+**Left.** A folder with only the operator's key and a copied plan had nothing to compare it with, which was [fixed later](bare_key_adopts_thiefs_key.md).

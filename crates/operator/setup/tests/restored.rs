@@ -526,6 +526,24 @@ fn a_changed_key_that_only_a_key_file_or_the_spare_shows_is_not_signed_unasked()
 }
 
 #[test]
+fn a_folder_with_only_the_operators_key_signs_no_copied_key_unasked() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let installed = fs::read(office.backup.join("region.plan"))?;
+    office.sign(false, ring(&[])?, &["clinic".into()])?;
+    fs::remove_dir_all(office.backup.join("nodes"))?;
+    fs::remove_file(office.backup.join("signed-here.plan"))?;
+    office.catch_up()?;
+    let refusal = office.sign(true, ring(&[])?, &[]).err().map(|error| error.to_string());
+    assert!(refusal.is_some_and(|it| it.contains("\"clinic\"") && it.contains("own.plan")));
+    fs::write(office.backup.join("own.plan"), installed)?;
+    let refusal = office.sign(true, ring(&[])?, &[]).err().map(|error| error.to_string());
+    assert!(refusal.is_some_and(|it| it.contains("a key for \"clinic\" that")));
+    office.vouched.push("clinic".into());
+    office.sign(true, ring(&[])?, &[])?;
+    Ok(())
+}
+
+#[test]
 fn a_key_that_a_copied_plan_has_changed_is_not_signed_unasked() -> Result<()> {
     for (has_key_file, is_replaced) in [(true, false), (false, false), (true, true)] {
         let mut office = Office::new(ring(&[])?)?;

@@ -9,7 +9,7 @@ use harbor_region::input::{Names, quoted};
 use harbor_region::{KeyFile, Node, NodeId, Plan, PublicKey, Region};
 
 use super::node_folders::for_each_at_once;
-use super::{Deployment, ROLL_FILE, fresh_secret, own_plan, write_private};
+use super::{Deployment, OWN_FILE, ROLL_FILE, fresh_secret, own_plan, write_private};
 use crate::configure::KEY_FILE;
 
 /// Beside a key that no plan has yet: the public key that it is to replace, or nothing.
@@ -69,17 +69,20 @@ impl Deployment {
                     own.region.find_node(&node.name).map_or(filed.is_some(), |id| own.key(id) != Some(&key))
                 }
                 (None, Some(roll)) => !roll.as_chunks().0.contains(&key.0),
-                (None, None) => filed.is_some(),
+                (None, None) => true,
             };
             if filed != Some(key) && is_changed && !self.vouched.contains(&node.name) {
                 changed.push(quoted(&node.name).to_string());
             }
         }
+        let shortcut =
+            format!(". To name fewer, copy a region.plan that you installed on a node here as {OWN_FILE}");
         ensure!(
             changed.is_empty(),
             "the plan that was copied in has a key for {} that this folder never made. If you added, renewed or reinstated that \
-             node yourself, sign with --keep NAME. If a thief may have, run `harbor region replace-key` with --overrule",
-            changed.join(", ")
+             node yourself, sign with --keep NAME. If a thief may have, run `harbor region replace-key` with --overrule{}",
+            changed.join(", "),
+            if own.is_none() { &shortcut } else { "" }
         );
         Ok(())
     }
