@@ -70,6 +70,11 @@ fn ending(founder: &[u8; 32], count: usize) -> Print {
     print_of(founder, &format!("treaty ended {count}"))
 }
 
+/// Says that a treaty with this county has begun, after so many have ended. One with no border shows in no trusted key.
+fn beginning(founder: &[u8; 32], count: usize) -> Print {
+    print_of(founder, &format!("treaty began {count}"))
+}
+
 fn print_of(key: &[u8; 32], meaning: &str) -> Print {
     let hash = blake3::keyed_hash(key, meaning.as_bytes());
     std::array::from_fn(|index| hash.as_bytes()[index])
@@ -128,9 +133,15 @@ impl Plan {
         (0..).take_while(|&count| self.past.retired.contains(&ending(founder, count))).count()
     }
 
+    fn beginnings(&self) -> BTreeSet<Print> {
+        let founders = self.region.counties().iter().map(|county| &county.founder);
+        founders.map(|founder| beginning(founder, self.endings_with(founder))).collect()
+    }
+
     /// Whether any earlier plan trusted a key that this one doesn't.
     pub fn has_dropped_keys(&self) -> bool {
-        !self.past.retired.is_empty() || self.succession.operator() != self.succession.founder()
+        !self.past.retired.is_subset(&self.beginnings())
+            || self.succession.operator() != self.succession.founder()
     }
 
     /// Whether this plan, and so each later one, refuses the holder's key.
@@ -161,6 +172,7 @@ impl Plan {
             past.revocations.extend(&earlier.past.revocations);
             past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
         }
+        self.past.retired.extend(self.beginnings());
     }
 
     /// `copied` has come from the network into the folder that signed `own`. Plans between the two may have kept no
