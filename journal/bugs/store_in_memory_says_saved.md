@@ -16,4 +16,4 @@
 | A key in `node.toml` | `sign` writes that file anew, and an operator might reach for the key to quiet the problem |
 | A file `harbor-scratch` above the folder (chosen) | It works in any language, and goes with the folder |
 
-**Not seen.** A loop device whose file is in memory, an overlay on a RAM disk, and a virtual machine's disk that its host keeps in memory all look like disks. The check for a RAM disk has no test.
+**Not seen.** A virtual machine's disk that its host keeps in memory looks like a disk. Loop devices were [fixed later](image_in_memory_says_saved.md). The check for a RAM disk has no test.

@@ -1,9 +1,11 @@
 //! Tells a folder that is kept in memory, where a sync succeeds and a reboot still loses everything.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
@@ -25,8 +27,11 @@ pub(super) fn refusal() -> io::Error {
 fn is_in_memory(folder: &Path) -> io::Result<bool> {
     match rustix::fs::statfs(folder)?.f_type as u32 {
         TMPFS | RAMFS => Ok(true),
-        OVERLAY => is_upper_layer_a_tmpfs(folder),
-        _ => is_on_a_ram_disk(folder),
+        OVERLAY => {
+            Ok(upper_layer(folder).is_some_and(|it| is_device_in_memory(&it))
+                || is_upper_layer_a_tmpfs(folder)?)
+        }
+        _ => Ok(is_device_in_memory(folder)),
     }
 }
 
@@ -39,10 +44,26 @@ fn is_upper_layer_a_tmpfs(folder: &Path) -> io::Result<bool> {
     Ok((found.len(), found.blocks()) == EMPTY_TMPFS_FOLDER)
 }
 
-fn is_on_a_ram_disk(folder: &Path) -> io::Result<bool> {
-    let device = fs::metadata(folder)?.dev();
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let driver = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
-    let name = driver.file_name().unwrap_or_default().to_string_lossy();
-    Ok(name.starts_with("zram") || name.starts_with("ram"))
+fn upper_layer(folder: &Path) -> Option<PathBuf> {
+    let options = super::mount::table_row(folder)?.pop()?;
+    let path = options.split(|byte| *byte == b',').find_map(|it| it.strip_prefix(b"upperdir="))?;
+    Some(OsStr::from_bytes(path).into())
+}
+
+fn is_device_in_memory(folder: &Path) -> bool {
+    fs::metadata(folder).is_ok_and(|it| {
+        let (major, minor) = (rustix::fs::major(it.dev()), rustix::fs::minor(it.dev()));
+        rests_on_memory(Path::new(&format!("/sys/dev/block/{major}:{minor}")))
+    })
+}
+
+/// Follows a block device in `/sys` down through partitions and loop devices.
+fn rests_on_memory(device: &Path) -> bool {
+    let whole = device.join(if device.join("partition").exists() { ".." } else { "." });
+    let Ok(whole) = fs::canonicalize(whole) else { return false };
+    let name = whole.file_name().unwrap_or_default().to_string_lossy();
+    let image = fs::read_to_string(whole.join("loop/backing_file"));
+    name.starts_with("zram")
+        || name.starts_with("ram")
+        || image.is_ok_and(|it| is_in_memory(Path::new(it.trim_end())).unwrap_or(false))
 }

@@ -82,11 +82,16 @@ fn device(path: &Path) -> Option<u64> {
 /// Which folder of its file system is mounted at `point`: `/` for a whole disk, even a new one. A sandbox or a
 /// container binds the bare folder when the disk is missing, and that has a longer path, on the file system beneath.
 fn source(point: &Path) -> Option<PathBuf> {
-    let stat = rustix::fs::statx(CWD, point, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+    Some(OsStr::from_bytes(table_row(point)?.get(3)?).into())
+}
+
+/// The fields of the mount table's line for the mount that has this path.
+pub(super) fn table_row(path: &Path) -> Option<Vec<Vec<u8>>> {
+    let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
     let id = (stat.stx_mask & StatxFlags::MNT_ID.bits() != 0).then(|| format!("{} ", stat.stx_mnt_id))?;
     let mounts = fs::read("/proc/self/mountinfo").ok()?;
     let line = mounts.split(|byte| *byte == b'\n').find(|line| line.starts_with(id.as_bytes()))?;
-    Some(OsStr::from_bytes(line.split(|byte| *byte == b' ').nth(3)?).into())
+    Some(line.split(|byte| *byte == b' ').map(Vec::from).collect())
 }
 
 /// The same source, or a disk that has come to cover the bare folder, which cuts the start off its path.
