@@ -35,8 +35,8 @@ class Program:
         self._children: list[subprocess.Popen[bytes]] = []
         self._spawning, self._is_stopped = threading.Lock(), False
 
-    def run(self, *args: str, given: str = "") -> str:
-        done = subprocess.run(
+    def attempt(self, *args: str, given: str = "") -> "subprocess.CompletedProcess[str]":
+        return subprocess.run(
             [self.path, *args],
             cwd=self.folder,
             input=given,
@@ -45,6 +45,9 @@ class Program:
             timeout=PATIENCE_S,
             check=False,
         )
+
+    def run(self, *args: str, given: str = "") -> str:
+        done = self.attempt(*args, given=given)
         if done.returncode != 0:
             raise CommandError(f"harbor {' '.join(args)}: {done.returncode}: {done.stderr.strip()}")
         return done.stdout
