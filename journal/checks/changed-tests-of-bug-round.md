@@ -7,9 +7,9 @@ It covered each change to an existing test, script, rig, mock, saved trial, chec
 
 | change | commits | ruling |
 | --- | --- | --- |
-| In `borders.rs`, the county between has windows on its borders | 4d148c6e | **The workload changed after a failure.** That keeps the repairs tested, with the same limits. But these four tests no longer play the old layout, in which that county now sends mail round, and one stopped being an expected failure only on the new layout. They should play both, and ccdea96a brings back the strict form |
+| In `borders.rs`, the county between has windows on its borders | 4d148c6e | **The workload changed after a failure.** That keeps the repairs tested, with the same limits. But these four tests no longer play the old layout, in which that county now sends mail round, and one stopped being an expected failure only on the new layout. They should play both |
 | Ana and Ben are contacts in `emergency_copy_behind_video_pieces` and `second_folder_drops_all_for_videos` | 13e1b31d | As strict for the copy, and one wait is shorter. **In doubt:** the reason given is that a list by card can miss a stranger's lone emergency. That may be a bug of its own, and the commit adds no test of it |
-| A phone's first load may take 1.6 MB, not 1.5 | 3de19bfa, f00efb6d | **Eased, with right,** as a recorded cost of the fixes: 1,585 kB. No saving was sought |
+| A phone's first load may take 1.58 MB, not 1.5 | 3de19bfa, f00efb6d | **Eased, with right,** as a recorded cost of the fixes: 1,565 kB. No saving was sought |
 | `calls_may_wait` in `harbor check` and `harbor report` | 9de2ad0a, 9dcc32ff | **Eased, with right,** as a history can't show whether a call was saved. With no limit, a lost call now exits with 0. `--max unshown=0` catches it since the second commit. The fault simulator, the demo and the library's tests still require every call |
 | The event `stopped` excuses a post's copy, and its gap | 0e282e59 | **A new excuse, with right.** The copy must be unsaved, and its reader removed by the timeline and absent from its sender's list. Tests show a saved copy and a missing removal being caught. As with `replaced`, the excuse outlasts a restore if the sender then leaves or forgets the copy |
 | The stream tests' mock calls its news routine, not prompt | 68d6dfbe | With right, as prompt news may now pass a file. So these tests no longer bound what prompt news takes from one |
