@@ -292,7 +292,7 @@ fn tell_of_detour(session: &Session) {
         Some(Detour::Visit { name, .. }) => complain(format_args!(
             "The gateway in reach is of another network, which calls itself {name:?}. `harbor app call --visit` calls its desk."
         )),
-        Some(Detour::Page { address }) => complain(format_args!(
+        Some(Detour::Page { address, .. }) => complain(format_args!(
             "The gateway in reach is of another version. To call for help, open http://{address}/ in a browser."
         )),
         None => {}

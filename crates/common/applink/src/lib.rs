@@ -28,6 +28,8 @@ pub use noise::{Gateway, Stranger};
 /// In every version, a node answers a first record of another version with this byte alone. That is how an outdated
 /// app knows to call through the gateway's own page.
 pub const VERSION: u8 = 5;
+/// The page of an earlier gateway makes no call that it is handed in a link.
+pub const FIRST_WITH_CALL_LINKS: u8 = 5;
 /// What every browser's data channel takes as one message.
 pub const LARGEST_RECORD_BYTES: usize = 16 << 10;
 

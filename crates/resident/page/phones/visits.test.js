@@ -264,14 +264,17 @@ test("a visitor follows the host's new plan", async () => {
   await callAt("far-host", "We are snowed in");
 });
 
-/** Runs in the page. The prepared app seems to be of the link's version before, and the gateway to it of the next. */
-function outdate() {
+/** Runs in the page. The prepared app seems to be of the link's version before, and the gateway to it of the next, or as given. */
+function outdate(/** @type {number | undefined} */ gateways) {
   if (location.protocol !== "https:") return;
   for (const { prototype } of [WebSocket, RTCDataChannel]) {
     const { send } = prototype;
     prototype.send = function (/** @type {any} */ record) {
       const hear = /** @type {Function} */ (Object(this).onmessage);
-      Object(this).onmessage = (/** @type {MessageEvent} */ event) => (new Uint8Array(event.data)[0]++, hear(event));
+      Object(this).onmessage = (/** @type {MessageEvent} */ event) => (
+        (new Uint8Array(event.data)[0] = gateways ?? new Uint8Array(event.data)[0] + 1),
+        hear(event)
+      );
       record[0]--;
       Reflect.apply(send, this, [record]);
     };
@@ -294,6 +297,39 @@ test("a phone that is older than the gateway calls through the gateway's page, w
   await call.reply("A boat is coming");
   await ana.sees("A boat is coming");
   assert.equal(await ana.page.evaluate(() => location.href), WALK_UP);
+});
+
+test("a phone says that a call must be written again on the page of a gateway that reads no link", async () => {
+  const { ana } = await resident("prepared phone");
+  await ana.page.addInitScript(outdate, 4);
+  await ana.page.reload();
+  await ana.isTold(/of different versions/);
+  await ana.press("Emergency");
+  await ana.dialog.getByLabel("write the call again there").waitFor();
+});
+
+test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region", { todo: true }, async () => {
+  const { ana } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  county.walkTo("ford");
+  await ana.page.goto(`${WALK_UP}logo.svg`);
+  const stored = await ana.page.evaluate(async () => {
+    const result = (/** @type {IDBRequest} */ it) =>
+      new Promise((resolve) => (it.onsuccess = () => resolve(it.result)));
+    const blocks = (await result(indexedDB.open("harbor"))).transaction("blocks").objectStore("blocks");
+    return new Blob(await result(blocks.getAll())).text();
+  });
+  assert(!stored.includes("Anastasia"), "code from the host's address has read her store");
+});
+
+test("known_issue_an_identity_outlasts_a_browser_that_erases_its_storage", { todo: true }, async () => {
+  const { ana, reopen } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.page.goto(`${WALK_UP}logo.svg`);
+  await ana.page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("harbor").onsuccess = resolve)));
+  const later = await reopen();
+  await later.isTold(/at quay|Create my identity/);
+  assert.equal(await later.page.getByRole("button", { name: "Create my identity" }).count(), 0);
 });
 
 test("a phone that is both outdated and from another county calls twice, with one press each time", async () => {
@@ -321,7 +357,7 @@ test("a stranger's link adds nothing to a resident's call until she sends it", a
   await callAt("desk", "False alarm");
 });
 
-test("a stranger's link sends no name that the resident has withheld", async () => {
+test("a stranger's link begins no call until the resident sends it, nor gives a name that she has withheld", async () => {
   county.walkTo("quay");
   phone = new Phone(make, county.path(`profile-${++count}`));
   const ana = await phone.open(WALK_UP);
@@ -329,7 +365,10 @@ test("a stranger's link sends no name that the resident has withheld", async () 
   await ana.page.getByLabel("Give my name").uncheck();
   await ana.press("Create my identity");
   await ana.isTold(/at quay/);
-  await phone.open(`${WALK_UP}#call=Who+am+I&label=6&name=x`);
+  const lured = await phone.open(`${WALK_UP}#call=Who+am+I&label=6&name=x`);
+  await lured.dialog.getByText("Who am I").waitFor();
+  assert.doesNotMatch(await county.script("desk", "calls"), /Who am I/);
+  await lured.press("Send emergency text");
   assert.doesNotMatch((await callAt("desk", "Who am I")).line, /Philippa/);
 });
 

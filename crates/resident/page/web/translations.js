@@ -207,6 +207,11 @@ export default {
     "Rele nan paj pwen aksè a",
     "通过接入点的页面求助",
   ],
+  "Open the gateway’s own page, and write the call again there": [
+    "Abrir la página del punto de acceso y escribir allí la llamada de nuevo",
+    "Louvri paj pwen aksè a, epi ekri apèl la ankò la",
+    "打开接入点的页面，并在那里重新填写求助内容",
+  ],
   "This app and the gateway are of different versions. Its own page can still call for help, but whoever runs this Wi-Fi could read the call.":
     [
       "Esta app y el punto de acceso tienen versiones distintas. Su página aún puede pedir ayuda, pero quien administra este Wi-Fi podría leer la llamada.",
@@ -220,6 +225,11 @@ export default {
     "附近有另一个网络，自称“{name}”。您自己的网络不为它担保。",
   ],
   "Still waiting to be sent: “{text}”": ["Aún sin enviar: «{text}»", "Poko voye: “{text}”", "仍未发出：“{text}”"],
+  "Call for help with these words?": [
+    "¿Pedir ayuda con estas palabras?",
+    "Mande sekou ak mo sa yo?",
+    "要用这段话求助吗？",
+  ],
   "Add this to your call?": ["¿Añadir esto a su llamada?", "Ajoute sa nan apèl ou a?", "要把这段话加入您的呼叫吗？"],
   "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "您自己的网络就在附近。"],
   "You are in “{name}”, which carries your messages by treaty. Its desks are the nearest.": [
@@ -1669,11 +1679,11 @@ export default {
     "Pase nan yon aplikasyon ki pi sekirize",
     "转移到更安全的应用",
   ],
-  "This page may not open away from a gateway, and the phone may erase it. Save a backup now, erase this copy, and restore the backup in the county’s app or on a laptop.":
+  "This page may not open away from a gateway, and the phone may erase it. Save a backup now, and restore it in the county’s app or on a laptop, which must have no identity yet. Only then erase this copy.":
     [
-      "Puede que esta página no abra lejos de un punto de acceso, y el teléfono podría borrarla. Guarde ahora una copia de seguridad, borre estos datos y restáurela en la aplicación del condado o en una computadora.",
-      "Paj sa a ka pa louvri lwen yon pwen aksè, epi telefòn nan ka efase l. Fè yon kopi sekou kounye a, efase kopi sa a, epi retabli kopi sekou a nan aplikasyon konte a oswa sou yon òdinatè.",
-      "离开接入点后此页面可能无法打开，手机也可能将其清除。请立即保存备份，清除此副本，然后在县里的应用或电脑上恢复备份。",
+      "Puede que esta página no abra lejos de un punto de acceso, y el teléfono podría borrarla. Guarde ahora una copia de seguridad y restáurela en la aplicación del condado o en una computadora, que aún no debe tener identidad. Solo entonces borre estos datos.",
+      "Paj sa a ka pa louvri lwen yon pwen aksè, epi telefòn nan ka efase l. Fè yon kopi sekou kounye a, epi retabli l nan aplikasyon konte a oswa sou yon òdinatè ki poko gen idantite. Se apre sa pou w efase kopi sa a.",
+      "离开接入点后此页面可能无法打开，手机也可能将其清除。请立即保存备份，并在尚无身份的县应用或电脑上恢复备份，之后再清除此副本。",
     ],
   "Erase this copy": ["Borrar estos datos", "Efase kopi sa a", "清除此副本"],
   "Without a backup, your identity and messages are gone for good.": [

@@ -64,12 +64,13 @@ export function otherWay() {
 /** @param {Detour} way */
 export function describe(way) {
   if (way.by === "page") {
-    return {
-      action: t("Call through the gateway’s own page"),
-      reason: t(
-        "This app and the gateway are of different versions. Its own page can still call for help, but whoever runs this Wi-Fi could read the call.",
-      ),
-    };
+    const reason = t(
+      "This app and the gateway are of different versions. Its own page can still call for help, but whoever runs this Wi-Fi could read the call.",
+    );
+    const action = way.takes_calls
+      ? t("Call through the gateway’s own page")
+      : t("Open the gateway’s own page, and write the call again there");
+    return { action, reason };
   }
   const { network, name, has_treaty } = way;
   const other = has_treaty

@@ -53,7 +53,11 @@ pub enum Detour {
         has_treaty: bool,
     },
     /// It speaks another version, and serves a page of that version at this `HOST:PORT`.
-    Page { address: String },
+    Page {
+        address: String,
+        /// Otherwise a call must be written again there.
+        takes_calls: bool,
+    },
 }
 
 /// A second identity, in another network. It shares no key, contact or message with the resident's own.

@@ -144,7 +144,9 @@ impl App {
                 let (name, has_treaty) = self.introduce(&foreign.plan, &network);
                 Detour::Visit { network, name, has_treaty }
             }
-            (address, Met::OtherVersion) => Detour::Page { address: address.into() },
+            (address, &Met::OtherVersion { takes_calls }) => {
+                Detour::Page { address: address.into(), takes_calls }
+            }
         })
     }
 }

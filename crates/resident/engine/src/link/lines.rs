@@ -142,9 +142,11 @@ impl Lines {
                     (None, met) => (stranger.error, met),
                 }
             }
-            (Err(error), _) => {
-                (error, matches!(error, LinkError::Version { .. }).then_some(Met::OtherVersion))
+            (Err(error @ LinkError::Version { gateway, .. }), _) => {
+                let takes_calls = gateway >= harbor_applink::FIRST_WITH_CALL_LINKS;
+                (error, Some(Met::OtherVersion { takes_calls }))
             }
+            (Err(error), _) => (error, None),
         };
         let address = self.addresses.remove(&socket).filter(|_| self.in_use.is_none());
         self.fail(now, socket, error);

@@ -24,7 +24,7 @@ pub struct Foreign {
 #[derive(Clone)]
 pub enum Met {
     Foreign(Arc<Foreign>, NodeId),
-    OtherVersion,
+    OtherVersion { takes_calls: bool },
 }
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ impl Strangers {
     /// Another network comes first, as it needs no code from the gateway.
     pub fn best(&self) -> Option<(&str, &Met)> {
         let all = self.met.iter().map(|(address, met)| (&**address, met));
-        all.min_by_key(|(_, met)| matches!(met, Met::OtherVersion))
+        all.min_by_key(|(_, met)| matches!(met, Met::OtherVersion { .. }))
     }
 
     /// A later plan is asked for, as it may begin or end a treaty.
@@ -86,7 +86,7 @@ impl Strangers {
 fn judge(stranger: &Stranger, delta: &[u8], own: &Plan) -> Option<Met> {
     let signed = delta::apply(Base { serial: 0, signed: &[] }, delta)?;
     let founder = match OperatorId::claimed_by(&signed) {
-        Err(PlanError::Version(_)) => return Some(Met::OtherVersion),
+        Err(PlanError::Version(_)) => return Some(Met::OtherVersion { takes_calls: true }),
         founder => founder.ok()?,
     };
     let plan = Plan::open(&signed, &founder).ok().filter(|plan| stranger.is_of(plan))?;

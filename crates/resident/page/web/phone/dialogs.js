@@ -29,7 +29,7 @@ export function showMove() {
       "p",
       {},
       t(
-        "This page may not open away from a gateway, and the phone may erase it. Save a backup now, erase this copy, and restore the backup in the county’s app or on a laptop.",
+        "This page may not open away from a gateway, and the phone may erase it. Save a backup now, and restore it in the county’s app or on a laptop, which must have no identity yet. Only then erase this copy.",
       ),
     ),
     el(

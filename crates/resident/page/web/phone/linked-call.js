@@ -1,7 +1,7 @@
 // A gateway's page makes the calls that an app of another version has opened it with.
 //
 // Anybody can write such a link. So it does by itself only what its writer could do with an identity of their own: it
-// adds nothing to a call that another has made, and sends no name that was withheld.
+// asks before it speaks for an identity or in a call that another has made, and sends no name that was withheld.
 
 import { ask, status, viewed } from "../backend.js";
 import { ownWriter, readCallLink } from "../call-link.js";
@@ -17,7 +17,7 @@ import { isWalkUp } from "./way.js";
 const KEY = "linked call";
 /** The identity that this browser has here may be of another network. By now the gateway has said so. */
 const SEARCH_MS = 5000;
-/** Who wrote the last link that was followed, and the last message of the call then. */
+/** Who wrote the last link that made an identity or a call, and the last message of the call then. */
 const FOLLOWED = "followed link";
 /** A call that is older has outlived every copy of itself. */
 const RECENT_MS = 72 * 3_600_000;
@@ -36,18 +36,16 @@ let hasSearched = false;
 export const followCallLink = coalesced(async () => {
   const { name, writer, calls } = linked;
   if (calls.length === 0) return;
-  if (!status().me) await ask("create_identity", { name: name || t("Unknown"), home: await home() });
+  if (!status().me) {
+    keepOnDevice(FOLLOWED, { writer });
+    await ask("create_identity", { name: name || t("Unknown"), home: await home() });
+  }
   search ??= setTimeout(() => ((hasSearched = true), followCallLink()), SEARCH_MS);
   if (!status().gateway && !otherWay() && !hasSearched) return;
   linked = readCallLink("");
   try {
     if (name && status().me?.name === t("Unknown")) await ask("rename", { name }).catch(() => {});
-    const { me } = status();
-    const with_name = Boolean(name) && (name === me?.name || me?.shares_name === true);
-    await follow(
-      writer,
-      calls.map((call) => ({ ...call, with_name })),
-    );
+    await follow(writer, name, calls);
   } catch (error) {
     keepEmergency(calls.map(({ words }) => words).join("\n"), error);
   }
@@ -56,9 +54,10 @@ export const followCallLink = coalesced(async () => {
 
 /**
  * @param {string} writer
+ * @param {string} name
  * @param {import("../call-link.js").Call[]} calls
  */
-async function follow(writer, calls) {
+async function follow(writer, name, calls) {
   const way = otherWay();
   const visit = way?.by === "visit" ? way : undefined;
   const network = visit?.network ?? viewed;
@@ -67,16 +66,25 @@ async function follow(writer, calls) {
   // A gateway's page that has loaded a later version of itself is handed calls that it has already.
   const fresh = calls.filter((call) => earlier.every(({ label }) => label !== call.label));
   if (fresh.length === 0) return;
-  const call = async () => {
-    const key = await callBy(visit, fresh);
+  const call = async (isVouched = true) => {
+    const { me } = status();
+    const with_name = Boolean(name) && (name === me?.name || (isVouched && me?.shares_name === true));
+    const key = await callBy(
+      visit,
+      fresh.map((it) => ({ ...it, with_name })),
+    );
     keepOnDevice(FOLLOWED, { writer, label: (await latestCall(network)).at(-1)?.label });
     if (key) openChat(key);
   };
   const [last, followed] = [earlier.at(-1), fromDevice(FOLLOWED, { writer: "", label: 0 })];
-  const isTheirs = writer === ownWriter() || (writer === followed.writer && last?.label === followed.label);
-  if (isTheirs || !last || last.call?.stage === "closed" || Date.now() - last.at_ms > RECENT_MS) return call();
+  const isOpen = last && last.call?.stage !== "closed" && Date.now() - last.at_ms <= RECENT_MS;
+  const isTheirs = writer === followed.writer && (!isOpen || last.label === followed.label);
+  if (isTheirs || writer === ownWriter()) return call();
+  // Nobody knows a visit's identity before its first call.
+  if (network && !last) return call(false);
   const words = fresh.map((it) => it.words).join("\n");
-  showConfirm(t("Add this to your call?"), words, t("Send emergency text"), call);
+  const question = isOpen ? t("Add this to your call?") : t("Call for help with these words?");
+  showConfirm(question, words, t("Send emergency text"), () => call());
 }
 
 async function home() {
