@@ -1,12 +1,11 @@
-# A call that is brought to a host is shuffled for later dispatchers
+# A call that was brought to a host was shuffled for later dispatchers
 
-**Found by** a tester, which is a model, on real processes with the fixes after 0.5.0. These are its notes.
+Found by two testers, which are models.
 
-- **Class:** WRONG. It breaks C10 and B5.
-- **Trigger:** plain use in an evacuation: a call of several messages is written with no gateway, and she then reaches a treaty county.
-- **Steps:** Ana writes six messages of a call, a second apart. She attaches at Hill, where Hal's app shows them. His colleague Ida then starts hers.
-- **Effect:** Ida reads them as 0, 5, 4, 1, 2, 3, and in another order on the next run. The first dispatcher has the true order. In a load run, the next desk had them shuffled too.
-- **Cause (read):** `bring_waiting_calls` has `Engine::take_plea` (`resident/engine/src/engine/gateways/pleas.rs`) make them all at one `now`, and `client/calls/showing.rs` (line 44) sorts a table's words by age, so they tie. Each needs its own time.
-- **Repeats:** 2 of 2, and for two callers in a load run. The control passes. **The script reaches no verdict on 0.5.0**, probably as that brings no call to a host (`offline_visitors_call_goes_home`).
+**How it showed.** Six words that were written with no gateway stood in a random order for a host's second dispatcher. A long call also lost its position, and by the code one that was brought twice said its age twice.
 
-**It is open,** and no fix has been tried. Its script, `brought_calls_shuffled`, is expected to fail.
+**Cause.** The guest made each word anew, so all had one date. An age of over 10 minutes was added to the text, and where that did not fit, the position was left out.
+
+**Fix.** A brought call has the date at which it was written, which the first identity's client gives. Nothing is added to its text.
+
+**Tests.** The script, and `the_words_of_a_call_from_the_road_keep_their_order` and `an_old_call_from_the_road_keeps_its_words_its_position_and_its_time` in the engine's `travels`.

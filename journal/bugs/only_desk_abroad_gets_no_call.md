@@ -1,17 +1,13 @@
-# A county's only dispatcher declines every call while she is abroad
+# A county's only dispatcher declined every call while she was abroad
 
-**Found by** a tester, which is a model, on real processes with the fixes after 0.5.0. These are its notes.
+Found by a tester, which is a model.
 
-**Promise.** C1: a call goes on until a person takes it. docs/internals/calls.md does say that a dispatcher's app declines calls abroad, so this is the cost of a deliberate fix. The dispatcher's guide and the known issues don't mention it.
+**How it showed.** Her county was dark, and the caller was at her gateway. Her app declined the call 8 times in 90 s.
 
-**Class.** HANG. A regression from a6426669: 0.5.0 shows her this call. The call is not lost: in another run it came 2 s after she returned to a live home gateway. The caller rightly sees "Nobody reached yet".
+**Cause.** The fix for [call_stays_with_dispatcher_abroad](call_stays_with_dispatcher_abroad.md) declined each call unread. Only the answer does harm, as it ends the search for a desk, and no gateway abroad can move a call on.
 
-**Trigger.** A county is dark, and its dispatchers and the caller are in a treaty county that has no desk.
+**Fix.** Her app shows the call, and leaves it with the nodes until she has taken it. It answers the caller only if the plan lists no other dispatcher. A node at home that has no desk left to try sends her a copy. Her marks go to the other dispatchers as letters, and they answer with any that she lacks.
 
-**Steps.** Bay is dark, and its only dispatcher runs her app in Hill. Ana calls on the road, and then joins the same gateway. The gateway offers the call to the dispatcher, whose app declines it 8 times in 90 s.
+**Tests.** The script, `call_from_home_misses_desk_abroad`, and `a_dispatcher_who_is_abroad_gets_a_call_that_no_other_desk_can_take` in the engine's `travels`.
 
-**Cause.** The check of `away_at()` before `open_call`, in crates/resident/client/src/client/calls/desk.rs, returns `Discard::Unopened` whether or not any other desk is listed or in reach.
-
-**Repeats.** 2 of 2, and once with the call made at the shelter (which 0.5.0 refuses). The control and 0.5.0 each passed 1 of 1.
-
-**It is open,** and no fix has been tried. Its script, `only_desk_abroad_gets_no_call`, is expected to fail.
+**Cost.** One emergency to each other dispatcher for each mark that is made abroad. She hears of their marks only when she makes one, or is back.

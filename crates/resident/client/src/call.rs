@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Envelope, Instant, ResidentKey};
+use harbor_bundle::{Call, Envelope, ResidentKey};
 pub use harbor_calls::{MOST_WORDS, Mark};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ pub enum CallEvent {
     /// The client has this call, which waits for a node. Every `call` gives one.
     Queued {
         draft: CallDraft,
-        at: Instant,
+        age: Duration,
     },
     /// A desk has given back a call that this app had forgotten. A name that went ahead of it is not in `draft`.
     Recalled {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Role, Sender};
+use crate::custody::{Course, Entry, Fingerprint, Place, Role, Sender, Stage};
 
 /// For comparing the ways to desks.
 const TYPICAL_CALL_BYTES: u32 = 64;
@@ -52,7 +52,7 @@ struct Held {
     has_come_again: bool,
     /// Where its first copy went, and when.
     first_copy: Option<(Mailbox, Instant)>,
-    /// The dispatchers from other homes who have been given a copy here.
+    /// The dispatchers from other homes or abroad who have been given a copy from here.
     visitors: Vec<Mailbox>,
 }
 
@@ -161,13 +161,16 @@ impl Apps {
             let stay = cx.now - held.since;
             // An origin lets go of its own copy once the caller has an answer.
             let is_unanswered = held.has_come_again || entry.role == Role::OwnMessage;
-            let visitors = visitors(cx, &entry, &held);
+            let mut visitors = visitors(cx, &entry, &held);
             let is_due = held.is_due(cx.now, is_unanswered);
             if (is_due || !visitors.is_empty()) && self.is_stranded(cx, key, &entry, stay) {
                 if is_due {
                     self.try_next_desk(cx, key, &mut held);
                 }
-                visitors.into_iter().for_each(|to| give_to_visitor(cx, key, &mut held, to));
+                if held.sent_on.is_none() && stay >= Call::UNANSWERED {
+                    visitors.extend(evacuees(cx, &held));
+                }
+                visitors.into_iter().for_each(|(to, course)| give_to_visitor(cx, key, &mut held, to, course));
             }
             held.next_look = cx.now + (stay / 4).clamp(LOOK_GAPS[0], LOOK_GAPS[1]);
             self.calls.watch(key, held);
@@ -244,7 +247,7 @@ impl Apps {
             return Some(to);
         }
         let envelope = if is_relieved { untouched } else { call }.readdress(&bundle.envelope, to);
-        send_copy(cx, Bundle { envelope, ..bundle }, last.is_some())?;
+        send_copy(cx, Bundle { envelope, ..bundle }, None, last.is_some())?;
         if is_relieved {
             cx.custody.let_go_once_durable(key);
         }
@@ -272,7 +275,12 @@ fn desks_behind_same_hop<D: Disk>(cx: &mut Context<D>, key: Key) -> BTreeSet<usi
     behind.map(|(index, _)| index).collect()
 }
 
-fn send_copy<D: Disk>(cx: &mut Context<D>, bundle: Bundle, is_repeat: bool) -> Option<()> {
+fn send_copy<D: Disk>(
+    cx: &mut Context<D>,
+    bundle: Bundle,
+    course: Option<Course>,
+    is_repeat: bool,
+) -> Option<()> {
     let standing = match bundle.route.standing {
         Standing::Fresh if is_repeat => Standing::Repair,
         standing => standing,
@@ -283,7 +291,7 @@ fn send_copy<D: Disk>(cx: &mut Context<D>, bundle: Bundle, is_repeat: bool) -> O
         standing,
         deferral: bundle.route.deferral,
         overland: bundle.route.overland,
-        ..Route::to(target)
+        ..course.map_or(Route::to(target), Course::route)
     };
     bundle
         .envelope
@@ -294,19 +302,37 @@ fn send_copy<D: Disk>(cx: &mut Context<D>, bundle: Bundle, is_repeat: bool) -> O
 }
 
 /// The dispatchers who are attached here, away from home, and have yet to be given this call.
-fn visitors<D>(cx: &Context<D>, entry: &Entry, held: &Held) -> Vec<Mailbox> {
+fn visitors<D>(cx: &Context<D>, entry: &Entry, held: &Held) -> Vec<(Mailbox, Option<Course>)> {
     let desks = cx.routes.graph().plan().region.desks.iter();
     let visitors = desks.filter(|desk| desk.home != cx.me && is_here(cx, desk)).map(Mailbox::of);
-    visitors.filter(|to| *to != entry.to && !held.visitors.contains(to)).collect()
+    visitors.filter(|to| *to != entry.to && !held.visitors.contains(to)).map(|to| (to, None)).collect()
+}
+
+/// The same for those in other counties, who get only a call that has no desk left to go to.
+fn evacuees<D>(cx: &mut Context<D>, held: &Held) -> Vec<(Mailbox, Option<Course>)> {
+    let graph = cx.routes.graph().clone();
+    let desks = graph.plan().region.desks.iter().filter(|desk| !held.visitors.contains(&Mailbox::of(desk)));
+    let abroad = desks.filter_map(|desk| {
+        let at = cx.directory.get(dispatcher(desk))?.place(cx.me);
+        (at.is_abroad() && cx.routes.has_route(cx.now, at))
+            .then(|| (Mailbox::of(desk), Some(Course::to(at, Stage::Copy))))
+    });
+    abroad.collect()
 }
 
 /// Their own copy may be at a home that has gone, so it is no matter that the call has been sent to them before.
-fn give_to_visitor<D: Disk>(cx: &mut Context<D>, key: Key, held: &mut Held, to: Mailbox) {
+fn give_to_visitor<D: Disk>(
+    cx: &mut Context<D>,
+    key: Key,
+    held: &mut Held,
+    to: Mailbox,
+    course: Option<Course>,
+) {
     let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
     let Some(mut call) = Call::of(&bundle.envelope) else { return };
     note_tried(&mut call, &cx.routes.graph().plan().region.desks, bundle.envelope.to);
     let envelope = call.readdress(&bundle.envelope, to);
-    held.visitors.extend(send_copy(cx, Bundle { envelope, ..bundle }, false).map(|()| to));
+    held.visitors.extend(send_copy(cx, Bundle { envelope, ..bundle }, course, false).map(|()| to));
 }
 
 fn note_tried(call: &mut Call, desks: &[Desk], mailbox: Mailbox) {

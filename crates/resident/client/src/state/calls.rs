@@ -194,6 +194,10 @@ impl Calls {
 }
 
 impl OwnCall {
+    pub fn age(&self, now: Instant, wall: Instant) -> Duration {
+        self.written.map_or(Duration::ZERO, |written| wall - written).max(now - self.pressed)
+    }
+
     /// How much time wall clocks alone have told of since a node saved it.
     pub fn guessed(&self, now: &Readings) -> Duration {
         self.timing.expiry.map_or(Duration::ZERO, |expiry| expiry.guessed(now))

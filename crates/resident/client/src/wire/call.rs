@@ -178,7 +178,7 @@ pub struct Reply {
     pub words: Bytes,
 }
 
-/// Only 0.4.0 and earlier sealed any but the last.
+/// Only 0.4.0 and earlier sealed any but `Marks` and `Secrets`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDispatcher {
     /// How earlier releases shared a call with colleagues.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CallDraft, CallId, Client, Draft, MessageId, ShownCall};
+use harbor_client::{Body, CallDraft, CallId, Draft, MessageId, ShownCall};
 use harbor_region::NodeId;
 
 use super::Engine;
@@ -103,7 +103,13 @@ impl Engine {
                 let with_name = self.shares_name != Some(false);
                 self.share_name(with_name)?;
                 let tells = if with_name { Tells::NameAndKey } else { Tells::Nothing };
-                self.place_call(label, words, tells, None, self.open_call_of_kind(with_name)?)?;
+                self.place_call(
+                    label,
+                    (words, Duration::ZERO),
+                    tells,
+                    None,
+                    self.open_call_of_kind(with_name)?,
+                )?;
             }
             return Ok(Vec::from_iter(self.store.message_labelled(label)?));
         }
@@ -127,6 +133,16 @@ impl Engine {
         with_name: bool,
         position: Option<Degrees>,
     ) -> Result<(), Problem> {
+        self.call_with_age(label, (words, Duration::ZERO), with_name, position)
+    }
+
+    pub(super) fn call_with_age(
+        &mut self,
+        label: Label,
+        words: (Body, Duration),
+        with_name: bool,
+        position: Option<Degrees>,
+    ) -> Result<(), Problem> {
         let with_name = with_name && self.shares_name == Some(true);
         let tells = if with_name { Tells::Name } else { Tells::Nothing };
         self.place_call(label, words, tells, position, self.open_call_of_kind(with_name)?)
@@ -139,7 +155,8 @@ impl Engine {
 
     /// They follow the latest call, unless that is over.
     pub(super) fn add_to_call(&mut self, label: Label, content: &Content) -> Result<(), Problem> {
-        self.place_call(label, short_words(content, false)?, Tells::Name, None, self.open_call()?)
+        let words = (short_words(content, false)?, Duration::ZERO);
+        self.place_call(label, words, Tells::Name, None, self.open_call()?)
     }
 
     /// The label of the call that more words would follow, and that call.
@@ -155,7 +172,7 @@ impl Engine {
     fn place_call(
         &mut self,
         label: Label,
-        words: Body,
+        (words, age): (Body, Duration),
         tells: Tells,
         position: Option<Degrees>,
         follows: Option<(Label, Call)>,
@@ -166,12 +183,12 @@ impl Engine {
         let name = if is_nameless { String::new() } else { self.name_for_desks() };
         let (now, follows, (client, region)) = (self.now, follows.map(|(first, _)| first), self.resident()?);
         let position = position.and_then(|degrees| places::spot(&region.plan.region, degrees));
-        let call = if tells == Tells::NameAndKey { Client::signed_call } else { Client::call };
-        call(
-            client,
-            now,
-            CallDraft { id: label.into(), words, name, position, follows: follows.map(MessageId::from) },
-        )?;
+        let draft =
+            CallDraft { id: label.into(), words, name, position, follows: follows.map(MessageId::from) };
+        match tells {
+            Tells::NameAndKey => client.signed_call(now, draft)?,
+            Tells::Name | Tells::Nothing => client.aged_call(now, draft, age)?,
+        }
         Ok(client.drive(now)?)
     }
 

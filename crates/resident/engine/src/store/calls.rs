@@ -22,7 +22,7 @@ pub(super) const ROUNDING_MS: i64 = 2;
 impl Store {
     pub(super) fn record_call(&self, event: &CallEvent, revisions: &mut Revisions) -> rusqlite::Result<()> {
         match event {
-            CallEvent::Queued { draft, .. } => self.put_own_call(draft, revisions).map(drop),
+            CallEvent::Queued { draft, age } => self.put_own_call(draft, *age, revisions).map(drop),
             CallEvent::Recalled { draft, is_named, age } => {
                 // It was withheld, and its progress follows.
                 if self.message_labelled(Label(draft.id.0.cast_signed()))?.is_some() {
@@ -33,10 +33,8 @@ impl Store {
                 } else {
                     draft.name.clone()
                 };
-                let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, revisions)?;
-                let sql =
-                    "UPDATE message SET at_ms = at_ms - ?2, written_at_ms = written_at_ms - ?2 WHERE id = ?1";
-                self.run(sql, (id, ms_of(*age)))?;
+                let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, *age, revisions)?;
+                self.run("UPDATE message SET at_ms = written_at_ms WHERE id = ?", [id])?;
                 self.put_by_date(&party::DISPATCH, id)?;
                 self.put_above_later_replies(id)
             }
@@ -157,10 +155,16 @@ impl Store {
         self.put(&party::DISPATCH, Line::Theirs { pos }, state, revisions.take())
     }
 
-    fn put_own_call(&self, draft: &CallDraft, revisions: &mut Revisions) -> rusqlite::Result<i64> {
+    fn put_own_call(
+        &self,
+        draft: &CallDraft,
+        age: Duration,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<i64> {
         self.put_dispatch()?;
         let id = self.put(&party::DISPATCH, Line::Ours(draft.id), State::Waiting, revisions.take())?;
         self.fill(id, &draft.words, None)?;
+        self.run("UPDATE message SET written_at_ms = written_at_ms - ? WHERE id = ?", (ms_of(age), id))?;
         let earlier =
             draft.follows.map(|label| self.message_labelled(Label(label.0.cast_signed()))).transpose()?;
         let first = earlier.flatten().map(|it| it.call.and_then(|call| call.follows).unwrap_or(it.id));

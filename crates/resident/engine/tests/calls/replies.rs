@@ -1,6 +1,8 @@
 //! Everyone sees each reply once, in its place, with its time and its fate.
 
-use harbor_engine::api::{Command, Mark, Message, Stage, State};
+use std::time::Duration;
+
+use harbor_engine::api::{Command, Content, Label, Mark, Message, Stage, State};
 
 use crate::county::*;
 use crate::handovers::two_desks;
@@ -160,4 +162,23 @@ fn known_issue_a_reply_expires_for_colleagues_while_its_authors_app_is_off() {
     county.run_s(75 * 3600);
     county.start(dev);
     assert_eq!(states(&mut county, dev), [State::Expired], "it looks sent");
+}
+
+/// That release dated a reply by when it came.
+#[test]
+fn a_reply_that_was_read_under_version_5_stays_above_those_that_waited() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    let contact = county.shown(maria, "help").unwrap().contact;
+    county.run(Duration::from_micros(1_600_000 - county.now.as_micros() % 1_000_000));
+    for words in ["stay", "no boat", "walk"] {
+        let (contact, content) = (contact.clone(), Content::Text(words.into()));
+        county.ask::<Message>(maria, Command::Send { contact, label: Label::random(), content }).unwrap();
+        county.run(Duration::from_millis(150));
+        county.stop(ana);
+    }
+    county.run_sql(ana, "UPDATE message SET written_at_ms = at_ms");
+    county.start(ana);
+    county.run_s(5);
+    assert_eq!(county.replies(ana), ["stay", "no boat", "walk"]);
 }

@@ -212,10 +212,13 @@ impl Coast {
         serde_json::from_value(self.people[who].device.handle_input(now, input).unwrap()).unwrap()
     }
 
-    /// The words of every line that someone has in a network.
+    /// Every line that someone has in a network.
+    pub fn lines(&mut self, who: usize, network: &str) -> Vec<Message> {
+        self.ask(who, network, Command::Changes { contact: None, after: 0 })
+    }
+
     pub fn texts(&mut self, who: usize, network: &str) -> Vec<String> {
-        let lines: Vec<Message> = self.ask(who, network, Command::Changes { contact: None, after: 0 });
-        lines.into_iter().filter_map(|line| line.text).collect()
+        self.lines(who, network).into_iter().filter_map(|line| line.text).collect()
     }
 
     pub fn run_s(&mut self, seconds: u64) {

@@ -5,9 +5,10 @@ mod coast;
 mod random;
 
 use harbor_engine::api::{
-    Alert, AlertDraft, AlertState, Command, Content, Degrees, Detour, Label, Message, Placed, Wording,
+    Alert, AlertDraft, AlertState, Command, Content, Degrees, Detour, Label, Mark, Message, Placed, Stage,
+    Wording,
 };
-use harbor_region::Role;
+use harbor_region::{Desk, NodeId, Role};
 
 use crate::coast::{BAY, Coast, DISPATCH, HILL, MOOR};
 
@@ -95,19 +96,61 @@ fn a_call_that_was_made_on_the_road_goes_to_the_desks_where_she_arrives() {
 }
 
 #[test]
-fn an_old_call_from_the_road_keeps_its_position_and_says_its_age() {
+fn an_old_call_from_the_road_keeps_its_words_its_position_and_its_time() {
+    for words in ["Trapped".to_owned(), "Trapped! ".repeat(22)] {
+        let (mut coast, ana) = Coast::new();
+        let position = Some(Degrees { latitude: 44.31, longitude: -68.01 });
+        let call = Command::Call { label: Label::random(), words, with_name: false, position };
+        let written: Message = coast.ask(ana, "", call);
+        coast.run_s(900);
+        coast.go(ana, Some(HILL));
+        for (who, network) in [(HILL, String::new()), (ana, coast.network(HILL))] {
+            let line = coast.lines(who, &network).remove(0);
+            assert!(line.call.unwrap().position.is_some());
+            assert_eq!(line.text, written.text);
+            assert!(line.written_at_ms.abs_diff(written.written_at_ms) < 1000);
+        }
+    }
+}
+
+#[test]
+fn the_words_of_a_call_from_the_road_keep_their_order() {
     let (mut coast, ana) = Coast::new();
-    let position = Some(Degrees { latitude: 44.31, longitude: -68.01 });
-    coast.ask::<Message>(
-        ana,
-        "",
-        Command::Call { label: Label::random(), words: "Trapped".into(), with_name: false, position },
-    );
-    coast.run_s(900);
+    for number in 0..6 {
+        coast.call(ana, &format!("Word {number}"));
+        coast.run_s(1);
+    }
     coast.go(ana, Some(HILL));
-    let shown = coast.ask::<Vec<Message>>(HILL, "", Command::Changes { contact: None, after: 0 }).remove(0);
-    assert_eq!(shown.text.unwrap(), "Trapped (written 15 min ago)");
-    assert!(shown.call.unwrap().position.is_some());
+    let lines = coast.lines(HILL, "");
+    assert_eq!(lines.len(), 6);
+    assert!(lines.is_sorted_by(|a, b| a.text < b.text && a.written_at_ms + 900 < b.written_at_ms));
+}
+
+#[test]
+fn a_dispatcher_who_is_abroad_gets_a_call_that_no_other_desk_can_take() {
+    for has_colleague in [false, true] {
+        let (mut coast, ana) = Coast::new();
+        if has_colleague {
+            let colleague = coast.settle(BAY);
+            let key = hex::FromHex::from_hex(coast.status(colleague).me.unwrap().key).unwrap();
+            coast.sign(BAY, |plan| plan.region.desks.push(Desk { name: "Bob".into(), key, home: NodeId(0) }));
+            [BAY, ana].into_iter().for_each(|who| coast.hand_plan(who, BAY));
+        }
+        [BAY, ana].into_iter().for_each(|who| coast.go(who, Some(MOOR)));
+        coast.call(ana, "No breath");
+        coast.run_s(10);
+        let stage = |coast: &mut Coast| coast.lines(ana, "").remove(0).call.unwrap().stage;
+        assert_eq!(coast.texts(BAY, ""), ["No breath"]);
+        assert_eq!(stage(&mut coast), if has_colleague { Stage::Saved } else { Stage::Shown });
+        let messages = vec![coast.lines(BAY, "")[0].id];
+        coast.ask::<()>(
+            BAY,
+            "",
+            Command::MarkCalls { messages, mark: Mark::Taken, take_over: false, seen: None },
+        );
+        coast.run_s(10);
+        assert_eq!(stage(&mut coast), Stage::Taken);
+    }
 }
 
 /// As release 0.5.0 left one that was made while the link was down.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{BundleId, Class, Instant};
 
-use super::Client;
 use super::overdue::expiry_of;
+use super::{Client, earlier_by};
 use crate::clock::Readings;
 use crate::state::{OwnCall, Pursuit, SealedCall, Table, Timing};
 use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, Lateness, MessageId, Storage};
@@ -32,15 +32,26 @@ pub(super) fn deadline(call: &OwnCall, now: &Readings) -> Option<Instant> {
 impl<S: Storage> Client<S> {
     /// Makes one call, with or without a node. Events tell what becomes of it.
     pub fn call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
-        self.make_call(now, draft, false)
+        self.make_call(now, draft, Duration::ZERO, false)
     }
 
-    /// The same, and for 96 more bytes it proves to the desks whose card it is from.
+    /// The same, for words that were written this long ago under another identity.
+    pub fn aged_call(&mut self, now: Instant, draft: CallDraft, age: Duration) -> Result<(), Error> {
+        self.make_call(now, draft, age, false)
+    }
+
+    /// For 96 more bytes, this one proves to the desks whose card it is from.
     pub fn signed_call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
-        self.make_call(now, draft, true)
+        self.make_call(now, draft, Duration::ZERO, true)
     }
 
-    fn make_call(&mut self, now: Instant, mut draft: CallDraft, is_signed: bool) -> Result<(), Error> {
+    fn make_call(
+        &mut self,
+        now: Instant,
+        mut draft: CallDraft,
+        age: Duration,
+        is_signed: bool,
+    ) -> Result<(), Error> {
         if !self.can_call() {
             return Err(Error::NoDesk);
         }
@@ -55,10 +66,11 @@ impl<S: Storage> Client<S> {
         }
         self.take_back_identity(now)?;
         draft.name = super::enrolment::cut_short(&draft.name).to_owned();
+        let pressed = earlier_by(now, age);
         let call = OwnCall {
             draft: draft.clone(),
-            pressed: now,
-            written: self.wall_unless_doubted(now),
+            pressed,
+            written: self.wall_unless_doubted(now).map(|wall| earlier_by(wall, age)),
             sealed: None,
             state: None,
             since: now,
@@ -66,7 +78,7 @@ impl<S: Storage> Client<S> {
             mark_stamp: 0,
             replies: Vec::new(),
             pursuit: Pursuit {
-                nonce: Some(self.draw_nonce(now)),
+                nonce: Some(self.draw_nonce(earlier_by(self.wall(now), age))),
                 origin: self.origin(),
                 ..Pursuit::default()
             },
@@ -74,9 +86,15 @@ impl<S: Storage> Client<S> {
             is_signed,
         };
         self.add_call(call);
-        self.tell(CallEvent::Queued { draft, at: now });
+        self.tell(CallEvent::Queued { draft, age });
         self.ask_desk_for_calls();
         Ok(())
+    }
+
+    /// How long ago one of this app's calls was written, though the clock have been set since.
+    pub fn time_since_call(&self, now: Instant, id: MessageId) -> Option<Duration> {
+        let call = self.calls.own.values().find(|call| call.draft.id == id)?;
+        Some(call.age(now, self.wall(now)))
     }
 
     /// Forgets the words, name and position of every other call that is no longer on its way. Replies still come.

@@ -69,10 +69,6 @@ impl<S: Storage> Client<S> {
         if !delivery.envelope.is_within_limits() {
             return Err(Discard::Malformed.into());
         }
-        // A dispatcher who is abroad is off shift. If she answered a call, no gateway there could move it on from her.
-        if self.away_at().is_some_and(NodeId::is_abroad) {
-            return Err(Discard::Unopened.into());
-        }
         let opened = self.open_call(&call.sealed)?;
         super::await_model(opened.text.words.packed())?;
         let (word, sent) = (name_of(opened.id), earlier_by(now, delivery.age));
@@ -96,7 +92,7 @@ impl<S: Storage> Client<S> {
             self.answer_call(&opened, &answer, kind, delivery.age);
             self.send_marks_to_caller(now, &shown);
         }
-        Ok(())
+        if self.leaves_with_nodes(name, word)? { Err(Discard::Unopened.into()) } else { Ok(()) }
     }
 
     /// The part of a call that is one sealing of this word, with its age if that is worth saying.
@@ -158,6 +154,9 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn answer_call(&mut self, opened: &Opened, answer: &ToCaller, kind: Kind, age: Duration) {
+        if self.is_last_resort() {
+            return;
+        }
         let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
         // The caller has been waiting since the call, so the answer is overdue by that time.
         self.post_aged(envelope, opened.text.gateway, age.min(Call::ANSWER_OVERDUE - COMPANY_TIME));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey, Signature};
 use harbor_region::Position;
 
-use super::{CALL, Client};
+use super::{CALL, Client, earlier_by};
 use crate::seal::{Key, Secret};
 use crate::state::{OwnCall, SealedCall};
 use crate::wire::{self, CallHeader, CallText, Fix, Written};
@@ -58,8 +58,8 @@ pub(super) fn unseal(key: &Key, header: &[u8], sealed: &[u8]) -> Option<(Vec<u8>
 
 impl<S: Storage> Client<S> {
     /// A date is to the second, so the nonce's top bits say how far into that second it is. That is as good as random.
-    pub(super) fn draw_nonce(&mut self, now: Instant) -> u32 {
-        let ticks = (self.wall(now) - Instant::ZERO).subsec_micros() * TICKS_A_SECOND / 1_000_000;
+    pub(super) fn draw_nonce(&mut self, written: Instant) -> u32 {
+        let ticks = (written - Instant::ZERO).subsec_micros() * TICKS_A_SECOND / 1_000_000;
         (1 + ticks) * NONCES.start + u32::from_be_bytes(self.random.draw().tag(b"nonce", &[])) % NONCES.start
     }
 
@@ -182,9 +182,8 @@ impl<S: Storage> Client<S> {
 
     /// It gives its time in full, as a node can change its age, and may send it to a new dispatcher weeks later.
     fn date_call(&self, now: Instant, call: &OwnCall) -> Written {
-        let Some(unix) = self.true_time(now) else { return Written::Unknown };
-        let waited = call.written.map_or(Duration::ZERO, |written| unix - written).max(now - call.pressed);
-        Written::whole(Instant::ZERO + (unix - Instant::ZERO).saturating_sub(waited))
+        self.true_time(now)
+            .map_or(Written::Unknown, |unix| Written::whole(earlier_by(unix, call.age(now, unix))))
     }
 }
 

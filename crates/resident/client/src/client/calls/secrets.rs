@@ -56,16 +56,18 @@ impl<S: Storage> Client<S> {
         let is_owed =
             |desk: &&Desk| !secrets.is_empty() && !known.contains(&desk.key) && desk.key != me.key.0;
         for desk in plan.region.desks.iter().filter(is_owed) {
-            let Some(pair) = pair_secret(&self.identity, &ResidentKey(desk.key)) else { continue };
-            let header = CallHeader::ToDispatcher(me.mailbox().hint).encode();
-            let plain = wire::encode(&ToDispatcher::Secrets(secrets.clone()));
-            let sealed = key_between(&pair, &me.key.0).seal_loose(&header, 0, &plain);
-            self.stats.spend(Purpose::Dispatch, sealed.len());
-            let envelope =
-                Envelope { to: Mailbox::of(desk), kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
-            self.send_letter(now, envelope, &pair, None);
+            self.write_to_dispatcher(now, desk, Kind::Normal, &ToDispatcher::Secrets(secrets.clone()));
         }
         Ok(())
+    }
+
+    pub(super) fn write_to_dispatcher(&mut self, now: Instant, desk: &Desk, kind: Kind, word: &ToDispatcher) {
+        let Some(pair) = pair_secret(&self.identity, &ResidentKey(desk.key)) else { return };
+        let header = CallHeader::ToDispatcher(self.card().mailbox().hint).encode();
+        let sealed = key_between(&pair, &self.card().key.0).seal_loose(&header, 0, &wire::encode(word));
+        self.stats.spend(Purpose::Dispatch, sealed.len());
+        let envelope = Envelope { to: Mailbox::of(desk), kind, lifetime: Lifetime::DEFAULT, sealed };
+        self.send_letter(now, envelope, &pair, None);
     }
 
     /// With the secret that the two share. Only a dispatcher whom the present plan lists is heard.
@@ -88,6 +90,10 @@ impl<S: Storage> Client<S> {
             self.open_from_dispatcher(&arrived.delivery.envelope.sealed).ok_or(Discard::Unopened)?;
         match word {
             ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
+            ToDispatcher::Marks(id, ref marks) => {
+                self.receive_earlier_letter(arrived, &desk, word.clone())?;
+                self.answer_marks(arrived.now, &desk, id, marks)?;
+            }
             earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
         }
         // A gateway of 0.4.0 sent what a dispatcher had left for herself.

@@ -175,7 +175,9 @@ impl<S: Storage> Client<S> {
 
     fn may_be_elsewhere(&self, call: &Call) -> bool {
         let mut desks = call.stops.keys().map(|stop| stop.desk).chain(call.shown_at.iter().copied());
-        desks.any(|desk| desk != self.own_desk()) || self.has_remark(call, &Remark::Late)
+        desks.any(|desk| desk != self.own_desk())
+            || self.is_last_resort() && call.stops.is_empty()
+            || self.has_remark(call, &Remark::Late)
     }
 
     /// A desk goes by the home that the plan gives its dispatchers.

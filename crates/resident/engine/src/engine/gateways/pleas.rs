@@ -7,11 +7,6 @@ use crate::engine::sending::pack;
 use crate::link::Plea;
 use crate::{Engine, Now, party};
 
-/// A call that is made again is dated anew, so one that is older says when it was written.
-const FRESH: Duration = Duration::from_secs(600);
-/// What follows the words then.
-const AGE_MARK: &str = " (written ";
-
 impl Engine {
     /// For words in the conversation of calls, and for a failed call that is sent again. Neither names a network.
     pub(crate) fn plea_in(&self, command: &Command) -> Option<Plea> {
@@ -45,12 +40,14 @@ impl Engine {
 
     fn plea_of(&self, message: Message) -> Option<Plea> {
         let call = message.call.filter(|_| message.contact == hex::encode(party::DISPATCH.0))?;
+        let label = self.store.label_of(message.id).ok()??;
+        let age = self.client.as_ref().and_then(|client| client.time_since_call(self.now, label.into()));
         Some(Plea {
-            label: self.store.label_of(message.id).ok()??,
+            label,
             words: message.text?,
             with_name: call.name.is_some(),
             position: call.position.and_then(|place| place.degrees),
-            age: self.store.time_since(message.written_at_ms),
+            age: age.unwrap_or_else(|| self.store.time_since(message.written_at_ms)),
         })
     }
 
@@ -59,16 +56,10 @@ impl Engine {
         if self.store.message_labelled(plea.label)?.is_some() {
             return self.call_for(plea).map(drop).ok_or_else(|| Problem::invalid("that label is in use"));
         }
-        let pack = |words| pack(&Content::Emergency(words), false);
-        let dated = || pack(format!("{}{AGE_MARK}{} min ago)", plea.words, plea.age.as_secs() / 60));
-        let (words, position) = match (plea.age >= FRESH).then(dated) {
-            Some(Ok(words)) => (words, plea.position),
-            // With no room for its age, a desk would take the position for the present one.
-            Some(Err(_)) => (pack(plea.words.clone())?, None),
-            None => (pack(plea.words.clone())?, plea.position),
-        };
+        let words = (pack(&Content::Emergency(plea.words.clone()), false)?, plea.age);
         self.store.set_for_emergency(true);
-        let outcome = self.step(now, |engine| engine.call_as(plea.label, words, plea.with_name, position));
+        let outcome =
+            self.step(now, |engine| engine.call_with_age(plea.label, words, plea.with_name, plea.position));
         self.store.set_for_emergency(false);
         outcome
     }
@@ -97,10 +88,7 @@ impl Engine {
     /// It has no words if it has been erased.
     pub(crate) fn call_for(&self, plea: &Plea) -> Option<Message> {
         let message = self.store.message_labelled(plea.label).ok()?;
-        let is_same = |words: &String| {
-            words.strip_prefix(&plea.words).is_some_and(|rest| rest.is_empty() || rest.starts_with(AGE_MARK))
-        };
-        message.filter(|it| it.text.as_ref().is_none_or(is_same))
+        message.filter(|it| it.text.as_ref().is_none_or(|words| *words == plea.words))
     }
 
     pub(crate) fn has_open_call(&self) -> bool {

@@ -17,6 +17,9 @@ use crate::store::{Revisions, Spelt, Store};
 
 /// A reply's date is the start of the second in which it was written.
 const DATE_STEP_MS: i64 = 1000;
+/// Earlier releases stored only when a reply came, and an age that is up to two seconds low.
+const EARLIEST_DATE: &str =
+    "iif(written_at_ms = at_ms, at_ms - 1000 * (coalesce(travelled_s, 0) + 2), written_at_ms)";
 
 impl Store {
     pub(super) fn put_own_reply(
@@ -87,7 +90,7 @@ impl Store {
         self.date_reply(id, age)?;
         let sql = format!(
             "SELECT id FROM message WHERE contact = ?1 AND text IS NOT NULL AND at_ms <= ?2
-            AND written_at_ms > ?2 - ?3 + iif(call IS NULL, {DATE_STEP_MS} / 2, {ROUNDING_MS})
+            AND iif(call IS NULL, {EARLIEST_DATE} - {DATE_STEP_MS} / 2, written_at_ms - {ROUNDING_MS}) > ?2 - ?3
             AND {PLACE} > (SELECT coalesce(max({PLACE}), '') FROM message WHERE contact = ?1
                 AND (label = ?4 OR text IS NOT NULL AND pos IN (SELECT value FROM json_each(?5))))
             ORDER BY {PLACE} LIMIT 1"

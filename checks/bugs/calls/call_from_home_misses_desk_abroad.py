@@ -1,0 +1,29 @@
+"""Bea, a dispatcher of Bay, works from a shelter in Hill. Her colleague Bob is off. Ana calls from her home in Bay, and the border is up.
+Right: Bea gets the call. She takes it, and Bob sees that when he starts his app. (CONTROL: Bea is in Bay.)"""
+
+import time
+
+from apps import app, lines, resident
+from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from desks import queue
+from regions import gateway, region
+from rig import CONTROL, finish, until
+
+WORDS = "My father can't breathe"
+
+region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
+appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
+treaty("bay", "hill", "--link", "quay", "depot")
+take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
+start("quay", 0, "bay"), start("depot", 1, "hill")
+Wifi("ana", 0), Wifi("bob", 0), Wifi("bea", 0 if CONTROL else 1), run("bea"), run("ana")
+assert until(lambda: status("bea")["gateway"] and status("ana")["gateway"], 60)
+app("ana", "call", WORDS, "--until", "saved")
+if until(lambda: time.sleep(2) or WORDS in calls("bea"), 90):
+    app("bea", "mark", "taken", lines("bea", "calls")[0]["id"])
+run("bob")
+finish(
+    until(lambda: time.sleep(1) or queue("bob") == [(WORDS, "taken")], 30),
+    "Bea has the call, and Bob knows that",
+    f"she has {queue('bea')}, and he has {queue('bob')}",
+)
