@@ -1,27 +1,15 @@
 //! A check-in takes the place of earlier ones that have no receipt, so that pressing the button again costs no more air.
 //!
 //! One that has a number is given up only once a node has saved the later one. So whatever becomes of the app or of
-//! that draft, one of the two is on its way. If the later one is cancelled, the earlier can go again in its own place.
+//! that draft, one of the two is on its way. A draft is given up at once, and gets its number when a later message does.
+//! So every replaced check-in has a place, in which it goes after all if the later one is cancelled.
 
-use harbor_bundle::{Class, Instant};
-use serde::{Deserialize, Serialize};
+use harbor_bundle::{BundleId, Class, Instant};
 
 use super::Client;
-use crate::state::{Conversation, Outgoing, Table};
+use crate::state::{Conversation, Outgoing, Sealed, Sealing, Table};
 use crate::wire::Cancelled;
 use crate::{Body, Error, Event, MessageId, Storage};
-
-/// Of those that one check-in has replaced, at first hand or not, so many can be brought back.
-const MOST_REVIVABLE: usize = 64;
-
-/// It has no words, as the resident may erase those.
-#[derive(Serialize, Deserialize)]
-struct Replaced {
-    serial: u64,
-    message: Outgoing,
-    /// The serial of the one that replaced it.
-    by: u64,
-}
 
 impl Body {
     /// A call for supplies is replaced only on its sender's word, and the word that ends one only by the same,
@@ -37,34 +25,36 @@ impl Body {
 
 impl<S: Storage> Client<S> {
     /// For a new draft.
-    pub(super) fn replace_drafts(&mut self, serial: u64, handle: u32, body: &Body) -> Result<(), Error> {
-        let replaced = self.replaced_by(body, self.outbox.drafts_for(handle))?;
-        self.give_up_replaced(serial, replaced)
+    pub(super) fn replace_drafts(&mut self, message: &Outgoing, body: &Body) -> Result<(), Error> {
+        let replaced = self.replaced_by(body, self.outbox.drafts_for(message.handle))?;
+        self.give_up_replaced(message.id, replaced);
+        Ok(())
     }
 
-    /// Cancels a check-in, and brings back each that it replaced and whose body `body_of` still has. That is also told
-    /// whether the message will keep its place, which a draft can't once a later one has a number.
+    /// Cancels a check-in, and brings back each that it replaced. Their words are not kept here, as the resident may
+    /// erase those, so `body_of` gives them if she has not.
     pub fn cancel_check_in(
         &mut self,
         now: Instant,
         id: MessageId,
-        body_of: impl Fn(MessageId, bool) -> Option<Body>,
+        body_of: impl Fn(MessageId) -> Option<Body>,
     ) -> Result<(), Error> {
-        let Some((later, _)) = self.outbox.unexpired(now).into_iter().find(|(_, it)| it.id == id) else {
-            return Ok(());
-        };
-        let all: Vec<Replaced> = self.records.get_or_default(Table::Replaced, later)?;
+        let Some((_, later)) = self.outbox.find_unexpired(now, id) else { return Ok(()) };
         self.cancel(now, id)?;
-        for chain in all.split_inclusive(|it| it.by == later) {
-            let [earlier @ .., Replaced { serial, message, .. }] = chain else { continue };
-            let is_overtaken = self.outbox.all_of(message.handle).any(|(other, ..)| other > *serial);
-            let has_place = message.sealed.is_some();
-            // It had set out, and has been confirmed since.
-            let is_settled = has_place && self.outbox.get(*serial).is_none();
-            let body = body_of(message.id, has_place || !is_overtaken);
-            let Some(body) = body.filter(|_| !is_settled && now < message.expiry) else { continue };
-            self.records.put(Table::Replaced, *serial, &earlier);
-            self.revive(now, *serial, Outgoing { is_accepted: false, ..*message }, &body)?;
+        let numbered = self.outbox.all_of(later.handle).map(|(serial, message, _)| (serial, message));
+        for (serial, message) in Vec::from_iter(numbered.chain(self.outbox.unnumbered(later.handle))) {
+            if message.is_expired
+                && now < message.expiry
+                && self.records.find(Table::ReplacedBy, serial)? == Some(id)
+                && let Some(body) = body_of(message.id)
+            {
+                self.revive(
+                    now,
+                    serial,
+                    Outgoing { is_accepted: false, is_expired: false, ..message },
+                    &body,
+                )?;
+            }
         }
         Ok(())
     }
@@ -72,6 +62,7 @@ impl<S: Storage> Client<S> {
     /// Nodes have let go of its envelope, so it needs another.
     fn revive(&mut self, now: Instant, serial: u64, message: Outgoing, body: &Body) -> Result<(), Error> {
         self.events.push(Event::Revived { id: message.id });
+        self.records.remove(Table::ReplacedBy, serial);
         self.records.put(Table::Body, serial, body);
         self.outbox.put(&mut self.records, serial, message);
         self.looks.at_new_message(serial, &message);
@@ -81,6 +72,47 @@ impl<S: Storage> Client<S> {
         self.with(message.handle, |client, conversation| client.seal(now, conversation, serial, message))
     }
 
+    /// For a message that is about to get its number. Replaced drafts take theirs first, and so does one that was
+    /// brought back after this message had asked for admission.
+    pub(super) fn number_earlier_check_ins(
+        &mut self,
+        now: Instant,
+        conversation: &mut Conversation,
+        later: u64,
+    ) -> Result<(), Error> {
+        let earlier = self.outbox.unnumbered(conversation.handle).take_while(|&(serial, _)| serial < later);
+        for (serial, message) in Vec::from_iter(earlier) {
+            match (message.is_expired, now < message.expiry) {
+                (true, true) => self.hold_place(conversation, serial, message)?,
+                (true, false) => self.outbox.remove(&mut self.records, serial),
+                (false, true)
+                    if self.unsettled_text(serial)?.is_some_and(|(_, it)| it.check_in().is_some()) =>
+                {
+                    self.seal(now, conversation, serial, message)?
+                }
+                (false, _) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn hold_place(
+        &mut self,
+        conversation: &mut Conversation,
+        serial: u64,
+        message: Outgoing,
+    ) -> Result<(), Error> {
+        let (number, pos) = self.take_number(conversation, &message)?;
+        // It has no envelope, so this names none.
+        let bundle = BundleId(self.random.draw().tag(b"unsent", &[]));
+        let sealed =
+            Sealed { pos, number, bundle, ratchet: None, sealing: Sealing::Again, former_prints: None };
+        let message = Outgoing { sealed: Some(sealed), ..message };
+        self.outbox.put(&mut self.records, serial, message);
+        self.note_replaced(conversation, &message);
+        Ok(())
+    }
+
     /// For a message that is about to get its number. It tells its reader not to wait for those that it replaces.
     pub(super) fn announce_replaced(
         &self,
@@ -88,27 +120,25 @@ impl<S: Storage> Client<S> {
         body: &Body,
     ) -> Result<(), Error> {
         let earlier = self.outbox.all_of(conversation.handle).map(|(serial, ..)| serial);
-        for (_, message) in self.replaced_by(body, earlier)? {
-            let Some(number) = message.sealed.map(|sealed| sealed.number) else { continue };
-            let mark = self.naming_of(&message).mark;
-            conversation.sending.note_replaced(Cancelled {
-                first: number,
-                last: number,
-                mark,
-                is_replaced: true,
-            });
-        }
+        self.replaced_by(body, earlier)?.iter().for_each(|(_, it)| self.note_replaced(conversation, it));
         Ok(())
+    }
+
+    fn note_replaced(&self, Conversation { sending, .. }: &mut Conversation, message: &Outgoing) {
+        if let Some(Sealed { number, .. }) = message.sealed {
+            let mark = self.naming_of(message).mark;
+            sending.note_replaced(Cancelled { first: number, last: number, mark, is_replaced: true });
+        }
     }
 
     /// For a message that a node has just saved.
     pub(super) fn replace_sealed(&mut self, serial: u64, handle: u32, number: u32) -> Result<(), Error> {
         let earlier = || self.outbox.among(handle, 0..=number - 1).map(|(serial, ..)| serial);
         if earlier().next().is_some()
-            && let Some((_, body)) = self.unsettled_text(serial)?
+            && let Some((message, body)) = self.unsettled_text(serial)?
         {
             let replaced = self.replaced_by(&body, earlier())?;
-            self.give_up_replaced(serial, replaced)?;
+            self.give_up_replaced(message.id, replaced);
         }
         Ok(())
     }
@@ -135,16 +165,14 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// Each is noted after those that it had itself replaced.
-    fn give_up_replaced(&mut self, by: u64, replaced: Vec<(u64, Outgoing)>) -> Result<(), Error> {
+    fn give_up_replaced(&mut self, by: MessageId, replaced: Vec<(u64, Outgoing)>) {
         for (serial, message) in replaced {
-            let mut all: Vec<Replaced> = self.records.get_or_default(Table::Replaced, by)?;
-            all.extend(self.records.get_or_default::<Vec<_>>(Table::Replaced, serial)?);
-            all.push(Replaced { serial, message, by });
-            self.records.put(Table::Replaced, by, &&all[all.len().saturating_sub(MOST_REVIVABLE)..]);
+            self.records.put(Table::ReplacedBy, serial, &by);
             self.events.push(Event::Replaced { id: message.id });
-            self.abandon(serial, message);
+            match message.sealed {
+                Some(_) => self.abandon(serial, message),
+                None => self.outbox.put(&mut self.records, serial, Outgoing { is_expired: true, ..message }),
+            }
         }
-        Ok(())
     }
 }

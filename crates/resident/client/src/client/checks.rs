@@ -39,7 +39,7 @@ impl<S: Storage> Client<S> {
         let mut random = || self.random.draw().tag(b"start", &wire::encode(&(now, wall, draft.id)));
         let start = || if is_first { Start::first() } else { Start::new(random()) };
         let naming = self.starts.by_handle.entry(handle).or_insert_with(start).name_draft(count);
-        let check = if self.outbox.has_draft_for(handle) {
+        let check = if self.outbox.unnumbered(handle).next().is_some() {
             // Its number is not yet known, and so nor is the key that will be deleted.
             Check { print: Print::of(&random()), ratchet: None }
         } else {

@@ -102,6 +102,9 @@ impl<S: Storage> Client<S> {
     /// What was waiting may have been sent or cancelled since the backup, so the resident must decide.
     /// Nor can a file be sent that the backup has left out, though a node that has it goes on with it.
     fn withhold_waiting(&mut self) -> Result<(), Error> {
+        for serial in Vec::from_iter(self.outbox.replaced_drafts()) {
+            self.outbox.remove(&mut self.records, serial);
+        }
         let mut unsaved = Vec::new();
         for (serial, message) in self.outbox.unexpired(Instant::ZERO) {
             if !message.is_accepted || self.records.find::<Class>(Table::Body, serial)?.is_none() {

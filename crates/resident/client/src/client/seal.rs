@@ -29,6 +29,7 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         let body: Body = self.records.get(Table::Body, serial)?;
         if message.sealed.is_none() {
+            self.number_earlier_check_ins(now, conversation, serial)?;
             self.announce_replaced(conversation, &body)?;
         }
         let (kind, lifetime) = (message.class.kind(), message.lifetime);
@@ -100,21 +101,14 @@ impl<S: Storage> Client<S> {
             None => Sealing::Introduced,
             Some(_) => Sealing::Again,
         };
-        let sending = &mut conversation.sending;
         let sealed = if let Some(old) = message.sealed {
             self.release_with(old.bundle, bundle);
             Sealed { bundle, ratchet, sealing, ..old }
         } else {
-            let before = self.records.digest_up_to(handle, sending.count)?.unwrap_or_default();
-            self.records.put_sent(
-                handle,
-                number,
-                stamp.mark,
-                before ^ stamp.fingerprint(number, naming.check)[0],
-            )?;
-            (sending.count, sending.last_pos) = (number, sending.last_pos + 1);
-            Sealed { pos: sending.last_pos, number, bundle, ratchet, sealing, former_prints: None }
+            let (number, pos) = self.take_number(conversation, &message)?;
+            Sealed { pos, number, bundle, ratchet, sealing, former_prints: None }
         };
+        let sending = &mut conversation.sending;
         sending.horizon.cover(message.sent, message.expiry);
         self.link.repeated.extend(message.is_accepted.then_some(sealed.bundle));
         if body.packed().len() < Recipe::SMALLEST_BODY_BYTES {
@@ -147,6 +141,20 @@ impl<S: Storage> Client<S> {
             train,
         }));
         Ok(())
+    }
+
+    /// Gives out the next number and position.
+    pub(super) fn take_number(
+        &mut self,
+        Conversation { handle, sending, .. }: &mut Conversation,
+        message: &Outgoing,
+    ) -> Result<(u32, u64), Error> {
+        let (number, naming) = (sending.count + 1, self.naming_of(message));
+        let before = self.records.digest_up_to(*handle, sending.count)?.unwrap_or_default();
+        let print = naming.stamp(number, None, false).fingerprint(number, naming.check)[0];
+        self.records.put_sent(*handle, number, naming.mark, before ^ print)?;
+        (sending.count, sending.last_pos) = (number, sending.last_pos + 1);
+        Ok((number, sending.last_pos))
     }
 
     fn stamp_for(&self, number: u32, message: &Outgoing, extras: &Extras) -> Result<Stamp, Error> {

@@ -48,7 +48,7 @@ impl<S: Storage> Client<S> {
             (_, Some(serial)) => Ok(serial),
         };
         if let Ok(serial) = serial {
-            self.replace_drafts(serial, handle, &draft.body)?;
+            self.replace_drafts(&message, &draft.body)?;
             self.records.put(Table::Body, serial, &draft.body);
             self.outbox.put(&mut self.records, serial, message);
             self.looks.at_new_message(serial, &message);
@@ -81,7 +81,9 @@ impl<S: Storage> Client<S> {
         serial: u64,
         refusal: Refusal,
     ) -> Result<(), Error> {
-        let Some(Outgoing { id, sealed: None, .. }) = self.outbox.get(serial) else { return Ok(()) };
+        let Some(Outgoing { id, sealed: None, is_expired: false, .. }) = self.outbox.get(serial) else {
+            return Ok(());
+        };
         // A refusal lets a person choose again, and no person wrote this. It waits for room as any sealed message does.
         if matches!(refusal, Refusal::Quota { .. })
             && id >= MessageId::FIRST_OF_GROUPS
@@ -96,7 +98,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn handle_admitted(&mut self, now: Instant, serial: u64) -> Result<(), Error> {
-        match self.outbox.get(serial) {
+        match self.outbox.get(serial).filter(|message| !message.is_expired) {
             Some(Outgoing { sealed: None, id, handle, .. })
                 if self.is_for_former_member(serial, handle)? =>
             {
@@ -152,8 +154,7 @@ impl<S: Storage> Client<S> {
 
     /// Stops sending a message. False if it is settled already.
     pub fn cancel(&mut self, now: Instant, id: MessageId) -> Result<bool, Error> {
-        let Some((serial, message)) = self.outbox.unexpired(now).into_iter().find(|(_, it)| it.id == id)
-        else {
+        let Some((serial, message)) = self.outbox.find_unexpired(now, id) else {
             return Ok(false);
         };
         self.events.push(Event::Cancelled { id });

@@ -1,6 +1,6 @@
 //! The messages that have no receipt yet. Their bodies and envelopes stay in storage.
 //!
-//! An expired message stays too, without them. Its receipt may come late.
+//! An expired message stays too, without them. Its receipt may come late. So does a replaced draft, which keeps its turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -88,16 +88,27 @@ impl Outbox {
         self.messages.get(&serial).map(|message| **message)
     }
 
-    pub fn has_draft_for(&self, handle: u32) -> bool {
-        self.drafts_for(handle).next().is_some()
+    pub fn find_unexpired(&self, now: Instant, id: MessageId) -> Option<(u64, Outgoing)> {
+        self.unexpired(now).into_iter().find(|(_, message)| message.id == id)
     }
 
     pub fn drafts(&self) -> impl Iterator<Item = u64> {
-        self.drafts.iter().map(|&(_, serial)| serial)
+        self.drafts.iter().map(|&(_, serial)| serial).filter(|serial| !self.messages[serial].is_expired)
+    }
+
+    pub fn replaced_drafts(&self) -> impl Iterator<Item = u64> {
+        self.drafts.iter().map(|&(_, serial)| serial).filter(|serial| self.messages[serial].is_expired)
     }
 
     pub fn drafts_for(&self, handle: u32) -> impl Iterator<Item = u64> {
-        self.drafts.range((handle, 0)..=(handle, u64::MAX)).map(|&(_, serial)| serial)
+        self.unnumbered(handle).filter(|(_, message)| !message.is_expired).map(|(serial, _)| serial)
+    }
+
+    /// A conversation's drafts in order, with the replaced ones.
+    pub fn unnumbered(&self, handle: u32) -> impl Iterator<Item = (u64, Outgoing)> {
+        self.drafts
+            .range((handle, 0)..=(handle, u64::MAX))
+            .map(|(_, serial)| (*serial, *self.messages[serial]))
     }
 
     /// Lists a message that storage already has.
@@ -138,13 +149,12 @@ impl Outbox {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);
             records.remove(Table::Recipe, serial);
-            records.remove(Table::Replaced, serial);
         }
         self.index(serial, message);
     }
 
     pub fn remove<S: Storage>(&mut self, records: &mut Records<S>, serial: u64) {
-        for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe, Table::Replaced] {
+        for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe, Table::ReplacedBy] {
             records.remove(table, serial);
         }
         self.unindex(serial);
@@ -160,13 +170,14 @@ impl Outbox {
         unexpired.map(|(&serial, message)| (serial, **message)).collect()
     }
 
-    /// Stores each unexpired message for which `edit` returns true.
+    /// Stores each unexpired message or replaced draft for which `edit` returns true.
     pub fn edit<S: Storage>(
         &mut self,
         records: &mut Records<S>,
         mut edit: impl FnMut(&mut Outgoing) -> bool,
     ) {
-        for (serial, mut message) in self.unexpired(Instant::ZERO) {
+        let replaced = Vec::from_iter(self.replaced_drafts().map(|serial| (serial, *self.messages[&serial])));
+        for (serial, mut message) in self.unexpired(Instant::ZERO).into_iter().chain(replaced) {
             if edit(&mut message) {
                 self.put(records, serial, message);
             }

@@ -82,7 +82,7 @@ pub enum Table {
     /// By handle, what others have said of a contact's card.
     Rumour,
     /// By the serial of a check-in, those that it has replaced.
-    Replaced,
+    ReplacedBy,
     /// It has one row.
     Pass = 72,
 }

@@ -98,34 +98,17 @@ impl Engine {
         Ok(())
     }
 
-    /// Those that it replaced go again, unless she has erased them. One that would now follow her later word on how she
-    /// is, and so pass for the latest, goes only if it is a need that nothing has ended.
+    /// Those that it replaced go again, unless she has erased them.
     pub(super) fn cancel_check_in(&mut self, contact: &str, label: Label) -> Result<(), Problem> {
-        let (mut replaced, mut is_outdated, mut is_ended) = (BTreeMap::new(), false, false);
-        for line in self.store.own_tidings(contact)? {
-            let Some(its_label) = self.store.label_of(line.id)?.filter(|&it| it != label) else { continue };
-            match line.item {
-                Some(item) if line.state == State::Replaced => {
-                    let is_need = matches!(item, Item::CheckIn { needs_supplies: true, .. });
-                    let may_come_last = if is_need { !is_ended } else { !is_outdated };
-                    let body = pack(&Content::Item { item, words: line.text.unwrap_or_default() }, false)?;
-                    let body = self.with_own_name(self.find(contact)?, body)?;
-                    replaced.insert(MessageId::from(its_label), (body, may_come_last));
-                }
-                item => {
-                    is_outdated |= line.is_emergency || matches!(item, Some(Item::CheckIn { .. }));
-                    is_ended |= item.is_some_and(|item| item.ends_needs());
-                }
+        let mut bodies = BTreeMap::new();
+        for line in self.store.replaced_check_ins(contact)? {
+            if let Some((item, its_label)) = line.item.zip(self.store.label_of(line.id)?) {
+                let body = pack(&Content::Item { item, words: line.text.unwrap_or_default() }, false)?;
+                bodies.insert(MessageId::from(its_label), self.with_own_name(self.find(contact)?, body)?);
             }
         }
-        let body_of = |id, keeps_place| {
-            replaced
-                .get(&id)
-                .filter(|(_, may_come_last)| keeps_place || *may_come_last)
-                .map(|(body, _)| body.clone())
-        };
         let now = self.now;
-        Ok(self.resident()?.0.cancel_check_in(now, label.into(), body_of)?)
+        Ok(self.resident()?.0.cancel_check_in(now, label.into(), |id| bodies.get(&id).cloned())?)
     }
 }
 

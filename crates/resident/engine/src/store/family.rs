@@ -73,10 +73,8 @@ impl Store {
         Ok(self.value::<bool>(sql, (&line.contact, line.id, line.at_ms))?.is_some())
     }
 
-    /// The resident's check-ins and emergencies to someone that are replaced or have not failed, the latest first.
-    pub fn own_tidings(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {
-        let clause = "contact = ? AND (item IS NOT NULL OR is_emergency)
-            AND state IN ('replaced', 'waiting', 'saved', 'delivered') ORDER BY id DESC LIMIT 256";
+    pub fn replaced_check_ins(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {
+        let clause = "contact = ? AND item IS NOT NULL AND state = 'replaced' ORDER BY id DESC LIMIT 256";
         self.messages_where(clause, [contact])
     }
 }

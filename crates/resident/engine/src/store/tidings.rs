@@ -36,7 +36,7 @@ pub struct Words {
 }
 
 impl Item {
-    pub(crate) fn ends_needs(&self) -> bool {
+    fn ends_needs(&self) -> bool {
         matches!(self, Self::CheckIn { replaces_need: true, .. } | Self::NeedEnded)
     }
 }

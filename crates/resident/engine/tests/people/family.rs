@@ -1,7 +1,7 @@
 //! A relative's state changes only by what that relative sends.
 
 use harbor_bundle::Instant;
-use harbor_engine::api::{Command, Content, Item, Relative, State};
+use harbor_engine::api::{Command, Content, Item, Label, Message, Relative, State};
 use harbor_engine::{Database, Engine, Now};
 use serde_json::{Value, json};
 
@@ -122,6 +122,55 @@ fn stopping_a_check_in_brings_back_the_one_that_it_replaced_in_its_place() {
         let states = Vec::from_iter(street.lines_with(ANA, "Cai").iter().map(|it| it.state).take(3));
         assert_eq!(states, [State::Replaced, State::Delivered, State::Delivered]);
     }
+}
+
+/// Her three check-ins wait for a gateway, with a text after each of the last two.
+#[test]
+fn a_check_in_that_was_replaced_as_a_draft_keeps_its_place_however_late_it_is_brought_back() {
+    for is_read_first in [false, true] {
+        let mut street = street();
+        street.know(ANA, &[CAI]);
+        street.know(CAI, &[ANA]);
+        street.say(ANA, "Cai", "Hello");
+        street.stop(CAI);
+        street.leave(ANA);
+        street.send_item(ANA, "Cai", NO_NEED, "");
+        street.send_item(ANA, "Cai", SAFE, "At home");
+        street.say(ANA, "Cai", "We had to leave");
+        let last = street.send_item(ANA, "Cai", NO_NEED, "At school").id;
+        street.say(ANA, "Cai", "The road is shut");
+        for who in [ANA].into_iter().chain(is_read_first.then_some(CAI)) {
+            street.start(who);
+            street.run_s(5);
+            street.leave(who);
+        }
+        street.stop_sending(ANA, last);
+        street.start(ANA);
+        street.send_item(ANA, "Cai", NEED, "");
+        street.start(CAI);
+        street.run_s(5);
+        let lines = street.lines_with(CAI, "Ana");
+        let mut expected = vec!["Hello", "At home", "We had to leave", "At school", "The road is shut"];
+        expected.retain(|&it| is_read_first || it != "At school");
+        assert_eq!(Vec::from_iter(lines.iter().filter_map(|it| it.text.as_deref())), expected);
+        let others = Vec::from_iter(lines.iter().map(|it| it.state).filter(|&it| it != State::Received));
+        assert_eq!(others, Vec::from_iter((!is_read_first).then_some(State::Missing)));
+        assert_eq!(street.relative(CAI, "Ana").needs.len(), 1);
+    }
+}
+
+#[test]
+fn a_draft_that_is_brought_back_stands_above_a_text_that_has_already_asked_for_admission() {
+    let mut street = relatives();
+    let item = |words: &str| Content::Item { item: SAFE, words: words.into() };
+    let [_, mistake, _] =
+        [item("At home"), item("Oops"), Content::Text("We had to leave".into())].map(|content| {
+            let send = Command::Send { contact: "Ben".into(), label: Label::random(), content };
+            street.ask::<Message>(ANA, send).unwrap().id
+        });
+    street.stop_sending(ANA, mistake);
+    let lines = Vec::from_iter(street.lines_with(BEN, "Ana").into_iter().map(|it| it.text.unwrap()));
+    assert_eq!(lines, ["At home", "We had to leave"]);
 }
 
 #[test]
