@@ -488,6 +488,47 @@ fn names_that_someone_blocked_wrote_are_not_shown_at_second_hand() -> Result<(),
     Ok(())
 }
 
+/// B's first word to `reader` is an emergency by radio, and her identity is left in the queue. Returns that.
+fn write_under_alias(world: &mut World, reader: usize) -> Vec<Parcel> {
+    world.outlook = crate::world::BUSY;
+    world.send_as(B, reader, Class::Emergency, "Her phone was stolen", Draft::DEFAULT_LIFETIME);
+    let identity = Vec::from_iter(world.air.extract_if(.., |parcel| !parcel.is_message()));
+    world.flush();
+    identity
+}
+
+#[test]
+fn a_members_changes_and_invitations_count_before_her_identity_has_followed_her_emergency()
+-> Result<(), Error> {
+    let (mut world, boats) = (World::with_group(4, 4), GroupId(*b"boats."));
+    write_under_alias(&mut world, C);
+    world.edit(B, &[], &[D])?;
+    let edit = world.edit_of(&[C], &[]);
+    world.apps[B].make_group(world.now, boats, "Ben", edit)?;
+    world.pump(B);
+    world.flush();
+    assert_eq!(world.listed(C), [A, B, C]);
+    assert!(world.apps[C].group(boats).is_some_and(|group| group.is_joined));
+    Ok(())
+}
+
+#[test]
+fn a_change_under_an_alias_counts_although_it_overtook_the_invitation() -> Result<(), Error> {
+    for is_identified_first in [false, true] {
+        let mut world = World::with_group(4, 3);
+        world.edit(A, &[D], &[])?;
+        let newcomer = world.card(D).mailbox();
+        let invitation = Vec::from_iter(world.air.extract_if(.., |it| it.envelope.to == newcomer));
+        world.flush();
+        let identity = write_under_alias(&mut world, D);
+        world.edit(B, &[], &[C])?;
+        world.air.extend(identity.into_iter().filter(|_| is_identified_first).chain(invitation));
+        world.flush();
+        assert_eq!(world.listed(D), [A, B, D]);
+    }
+    Ok(())
+}
+
 const APPS: usize = 6;
 
 /// Random changes, restarts and deliveries, and then a calm. With `has_block`, A has blocked B and D.

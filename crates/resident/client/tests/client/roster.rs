@@ -2,7 +2,7 @@
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Class, Kind};
-use harbor_client::{Draft, Event};
+use harbor_client::{Draft, Event, Trust};
 
 use crate::world::*;
 
@@ -192,4 +192,39 @@ fn a_text_under_an_alias_that_its_reader_has_forgotten_unawares_is_sealed_again(
     world.outlook = Outlook::Fast;
     world.calm(5);
     assert!(world.is_delivered(A, id) && shown(&world) == [b"after"]);
+}
+
+fn set_trust(world: &mut World, trust: Trust) {
+    let key = world.card(A).key;
+    world.wait(secs(5));
+    world.apps[B].set_trust(world.now, &key, trust).unwrap();
+    world.pump(B);
+}
+
+#[test]
+fn a_block_or_an_unblock_since_the_backup_outlasts_the_restore() {
+    for (is_blocked, is_told) in [(true, true), (true, false), (false, true)] {
+        let mut world = World::friends();
+        let trust = |is_blocked| if is_blocked { Trust::Blocked } else { Trust::Accepted };
+        set_trust(&mut world, trust(!is_blocked));
+        let backup = world.backup(B);
+        set_trust(&mut world, trust(is_blocked));
+        world.restore(B, backup.clone(), is_told);
+        world.restore(B, backup, is_told);
+        world.wait(secs(600));
+        world.send(A, B, "hello");
+        world.calm(5);
+        assert_eq!(shown(&world).is_empty(), is_blocked);
+    }
+}
+
+#[test]
+fn an_old_roster_brings_back_no_block_that_was_lifted() {
+    let mut world = World::friends();
+    set_trust(&mut world, Trust::Blocked);
+    let old = world.deposits.clone();
+    set_trust(&mut world, Trust::Accepted);
+    world.deposits = old;
+    world.restore(B, world.backup(B), true);
+    assert_eq!(world.apps[B].contacts().unwrap()[0].trust, Trust::Accepted);
 }

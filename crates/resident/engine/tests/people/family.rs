@@ -239,3 +239,25 @@ fn his_next_check_in_repeats_a_need_that_her_restore_lost_but_none_from_his_own_
         street.send_item(BEN, "Ana", NO_NEED, "");
     }
 }
+
+#[test]
+fn a_check_in_from_before_he_heard_of_her_restore_leaves_his_row_in_doubt() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", SAFE, "");
+    let backup = street.back_up(ANA);
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    street.leave(BEN);
+    street.restore(ANA, backup);
+    street.start(ANA);
+    street.run_s(30);
+    street.send_item(BEN, "Ana", SAFE, "");
+    street.start(BEN);
+    street.run_s(30);
+    assert!(matches!(street.relative(ANA, "Ben"), Relative { is_safe: false, is_from_backup: true, .. }));
+    // That erases the notice of her restore.
+    for notice in street.lines_with(BEN, "Ana").iter().filter(|it| it.state == State::Restored) {
+        street.order(BEN, Command::Erase { message: notice.id });
+    }
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert_eq!((needs(&mut street), street.relative(ANA, "Ben").is_from_backup), (json!(["insulin"]), false));
+}

@@ -1,5 +1,7 @@
 //! A group's words reach those whom their writer meant, whatever a member does.
 
+use std::time::Duration;
+
 use harbor_engine::api::{Base64, Command, Content, Conversation, Label, Message, State, Trust};
 
 use crate::county::{County, HALL, HILL, QUAY};
@@ -217,10 +219,42 @@ fn a_members_changes_hold_though_his_leaving_overtakes_them() {
 }
 
 #[test]
-#[should_panic(expected = "too long for a group")]
-fn known_issue_the_largest_file_can_go_to_a_group() {
+fn the_largest_file_can_go_to_a_group() {
     let (mut street, key) = family();
     let bytes = (0..1 << 20).flat_map(|_| Label::random().0.to_le_bytes()).skip("video".len() + 5).collect();
-    street.leave(ANA);
+    street.edit_group(ANA, &key, None, [&[], &["Ben", "Eve"]]);
     street.try_send(ANA, &key, Content::File { name: "video".into(), bytes: Base64(bytes) }).unwrap();
+    street.run_s(10);
+    assert!(street.lines_with(CAI, &key).pop().unwrap().file.is_some());
+}
+
+#[test]
+fn a_post_names_a_copy_that_had_left_when_its_reader_was_removed() {
+    let (mut street, key) = family();
+    let content = Content::Text("We hide at the mill".into());
+    let send = Command::Send { contact: key.clone(), label: Label::random(), content };
+    let post = street.ask::<Message>(ANA, send).unwrap().id;
+    // The copies have gone up, and "saved" has not come back.
+    street.run(Duration::from_millis(5));
+    street.leave(ANA);
+    street.edit_group(ANA, &key, None, [&[], &["Eve"]]);
+    street.start(ANA);
+    street.run_s(20);
+    assert_eq!(street.has_read(EVE), ["We hide at the mill"]);
+    let line = street.lines_with(ANA, &key).into_iter().find(|it| it.id == post).unwrap();
+    assert_eq!(Vec::from_iter(line.group.unwrap().copies.iter().map(|it| it.state)), [State::Delivered; 3]);
+}
+
+#[test]
+fn a_file_that_is_coming_down_holds_up_no_post_and_no_emergency_behind_one() {
+    let (mut street, key) = family();
+    street.leave(ANA);
+    street.try_send(CAI, &key, Content::File { name: "video".into(), bytes: Base64(vec![7; 99]) }).unwrap();
+    street.say(ANA, &key, "Leaving");
+    street.say(ANA, "Ben", "On my way");
+    street.try_send(ANA, "Ben", Content::Emergency("Trapped".into())).unwrap();
+    street.apps[ANA].misses_next = true;
+    street.start(ANA);
+    street.run_s(1);
+    assert_eq!(street.has_read(BEN).len(), 3);
 }
