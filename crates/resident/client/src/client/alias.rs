@@ -99,8 +99,24 @@ impl<S: Storage> Client<S> {
         Ok(self.book.handle_of(stand_in))
     }
 
+    /// The true key behind a stand-in, if that is known or is on one of these cards. Any other key is returned as it is.
+    pub(super) fn identify_among(
+        &mut self,
+        key: ResidentKey,
+        cards: impl Iterator<Item = Card>,
+    ) -> Result<ResidentKey, Error> {
+        if !key.is_stand_in() {
+            return Ok(key);
+        }
+        for card in cards {
+            self.recognize(card)?;
+        }
+        let handle = self.conversation_behind(&key, key.mailbox(self.card().home).hint)?;
+        handle.map_or(Ok(key), |handle| self.book.read(&self.records, handle, |it| it.contact.card.key))
+    }
+
     /// The conversation with the owner of this card, who may so far have been known by a stand-in.
-    pub(super) fn recognize(&mut self, card: Card) -> Result<Option<u32>, Error> {
+    pub fn recognize(&mut self, card: Card) -> Result<Option<u32>, Error> {
         let (me, hint) = (self.card().key, card.mailbox().hint);
         let known = self.book.handle_of(&card.key);
         if known.is_some() || !self.book.with_hint(hint).any(|(key, _)| key.is_stand_in()) {

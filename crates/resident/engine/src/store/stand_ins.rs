@@ -14,6 +14,8 @@ impl Store {
     ) -> rusqlite::Result<()> {
         let [old, new] = [stand_in, key].map(|key| hex::encode(key.0));
         self.run("UPDATE contact SET key = ?1, former_key = ?2 WHERE key = ?2", (&new, &old))?;
+        self.run("UPDATE OR IGNORE member SET key = ? WHERE key = ?", (&new, &old))?;
+        self.run("DELETE FROM member WHERE key = ?", [&old])?;
         // An open page looks at its conversation again.
         revisions.take();
         self.run("UPDATE message SET contact = ? WHERE contact = ?", (&new, &old))

@@ -43,6 +43,10 @@ impl Early {
         }
     }
 
+    pub fn authors_mut(&mut self) -> impl Iterator<Item = &mut ResidentKey> {
+        self.0.iter_mut().map(|(_, arrival)| &mut arrival.from)
+    }
+
     /// Those that are now to be heard again.
     pub fn take_ripe(&mut self, list: &List, me: &ResidentKey) -> Vec<Arrival> {
         let ripe = self.0.extract_if(.., |(_, it)| !it.is_early(list, me));

@@ -225,18 +225,22 @@ impl<S: Storage> Client<S> {
         mut arrival: Arrival,
         ripe: &mut VecDeque<Arrival>,
     ) -> Result<Option<Event>, Error> {
-        let (me, id, from) = (self.card().key, arrival.said.group, arrival.from);
+        let (me, id) = (self.card().key, arrival.said.group);
+        if arrival.from.is_stand_in() {
+            // A member's card is in the list, and that of whoever invites us is in the invitation.
+            let listed = self.groups.replicas.get(&id).into_iter().flat_map(|it| it.list.entries.values());
+            let brought = arrival.said.piece_mut().into_iter().flat_map(|piece| &piece.entries);
+            let cards = Vec::from_iter(listed.chain(brought).map(|entry| entry.member.card));
+            arrival.from = self.identify_among(arrival.from, cards.into_iter())?;
+        }
+        let from = arrival.from;
         let trust = self.trust_of(&from)?;
         let most = if matches!(trust, Trust::Stranger | Trust::Blocked) {
             MOST_GROUPS_FOR_STRANGERS
         } else {
             MOST_GROUPS
         };
-        if from.is_stand_in()
-            || from == me
-            || id == NO_GROUP
-            || !self.groups.replicas.contains_key(&id) && !self.make_room(most)
-        {
+        if from == me || id == NO_GROUP || !self.groups.replicas.contains_key(&id) && !self.make_room(most) {
             return Ok(None);
         }
         if let Some(handle) = self.book.handle_of(&from)
@@ -246,6 +250,9 @@ impl<S: Storage> Client<S> {
         }
         self.with_group(id, |client, replica| {
             replica.early.keep_if_early(&replica.list, &me, &arrival);
+            if from.is_stand_in() {
+                return Ok(None);
+            }
             let (shown, mut said) = (arrival.shown.filter(|_| trust != Trust::Blocked), arrival.said);
             let before = replica.view(id, &me);
             let blocked = client.blocked_authors(&replica.list, from, &mut said)?;
@@ -268,6 +275,10 @@ impl<S: Storage> Client<S> {
                 heard.replies.into_iter().try_for_each(|word| client.say(now, (id, replica), from, word))?;
             } else if !heard.replies.is_empty() {
                 replica.note_unanswered(now, from);
+            }
+            for author in replica.early.authors_mut() {
+                let cards = replica.list.entries.values().map(|entry| entry.member.card);
+                *author = client.identify_among(*author, cards)?;
             }
             ripe.extend(replica.early.take_ripe(&replica.list, &me));
             let by = heard.is_first_hand.then_some(from);
