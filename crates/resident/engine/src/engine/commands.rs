@@ -84,6 +84,7 @@ impl Engine {
             }
             Command::Open { contact } => {
                 let card = self.find(&contact)?;
+                self.recognize(card)?;
                 // A call goes to whichever desk answers, and a group is everywhere, so the region's line holds for those.
                 if !matches!(party::of(&card.key), Party::Dispatch | Party::Group) && self.network.watch(card)
                 {

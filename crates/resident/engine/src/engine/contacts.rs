@@ -72,6 +72,15 @@ impl Engine {
         Ok(Known { card, ..known })
     }
 
+    /// A stranger's emergency is kept under a stand-in until her identity follows, or her card is given.
+    pub(super) fn recognize(&mut self, card: Card) -> Result<(), Problem> {
+        if let (Some(client), None) = (&mut self.client, self.store.contact(&card.key)?) {
+            client.recognize(card)?;
+            client.drive(self.now)?;
+        }
+        Ok(())
+    }
+
     /// Call before a choice about them is stored. They may so far be only a card or a desk.
     pub(super) fn keep_contact(&mut self, known: &Known) -> Result<(), Problem> {
         self.outdate_backup()?;
