@@ -2,7 +2,7 @@
 
 use harbor_bundle::{Instant, ResidentKey};
 
-use super::Client;
+use super::{Client, next_stamp_ms};
 use crate::seal::{Secret, pair_secret};
 use crate::state::Conversation;
 use crate::{Card, Contact, Error, Event, Storage, Trust};
@@ -36,6 +36,8 @@ impl<S: Storage> Client<S> {
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
         self.edit_contact(key, |contact| contact.trust = trust)?;
         if (was == Trust::Blocked) != (trust == Trust::Blocked) {
+            let last_ms = self.records.get_or_default(Table::BlockStamp, handle.into())?;
+            self.records.put(Table::BlockStamp, handle.into(), &next_stamp_ms(self.wall(now), last_ms));
             self.book.newly_named.push(handle);
             self.time_block(now, handle, was == Trust::Blocked)?;
             if was == Trust::Blocked {

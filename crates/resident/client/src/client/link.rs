@@ -129,7 +129,7 @@ impl<S: Storage> Client<S> {
             }
             (Phase::Attached(_), ToApp::Postponed { id, cause }) => self.handle_postponed(id, cause),
             (Phase::Attached(_), ToApp::Lacks(bundle)) => self.link.repeats.handle_lacks(bundle),
-            (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
+            (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(now, &sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Pass(pass)) => self.keep_pass(pass)?,
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,

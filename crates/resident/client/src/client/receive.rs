@@ -90,7 +90,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn receive(&mut self, now: Instant, delivery: &Delivery) -> Result<(), Stop> {
         if let Some(deposit) = delivery.envelope.sealed.strip_prefix(&MAILED_DEPOSIT) {
-            return self.receive_deposit(deposit);
+            return self.receive_deposit(now, deposit);
         }
         if let Some(result) = self.receive_about_calls(now, delivery) {
             return result;

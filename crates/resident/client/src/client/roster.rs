@@ -2,7 +2,7 @@
 //!
 //! An envelope names its sender only by a handle, so an app can't answer someone who first wrote after its backup.
 //! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching, or by
-//! mail if it is restored at another node.
+//! mail if it is restored at another node. The roster also says who is blocked.
 
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ const MOST_ENTRIES: usize = 1024;
 /// So many always fit a text.
 const ENTRIES_A_PIECE: usize = 96;
 const VERSION: [u8; 1] = [1];
+/// For a piece in which [`Stamps`] follow the entries.
+const STAMPED_VERSION: [u8; 1] = [2];
 /// An urgent offer is answered well within this. The next one would void it.
 const URGENT_GAP: Duration = Duration::from_secs(60);
 
@@ -33,6 +35,9 @@ struct Entry {
     /// For a stand-in, their alias's secret and their handle, as no handshake can reach them.
     alias: Option<(Secret, Option<u32>)>,
 }
+
+/// For each entry, the stamp of the latest block or unblock, or zero.
+type Stamps = Vec<u64>;
 
 impl Entry {
     fn of(Conversation { handle, contact, pair, their_handle, .. }: &Conversation) -> Self {
@@ -73,30 +78,49 @@ impl<S: Storage> Client<S> {
         for (place, handles) in latest.chunks(ENTRIES_A_PIECE).enumerate() {
             let entries = handles.iter().map(|&handle| self.book.read(&self.records, handle, Entry::of));
             let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
-            let sealed = self.roster_key().seal_loose(&VERSION, 0, &wire::encode(&entries));
+            let stamps = handles.iter().map(|&it| self.records.get_or_default(Table::BlockStamp, it.into()));
+            let stamps: Stamps = stamps.collect::<Result<_, _>>()?;
+            let sealed = if stamps.iter().all(|&stamp| stamp == 0) {
+                self.roster_key().seal_loose(&VERSION, 0, &wire::encode(&entries))
+            } else {
+                self.roster_key().seal_loose(&STAMPED_VERSION, 0, &wire::encode(&(entries, stamps)))
+            };
             self.tell_node(ToNode::Deposit { sealed, replaces: replaces && place == 0 });
         }
         Ok(())
     }
 
-    fn open_deposit(&self, sealed: &[u8]) -> Option<Vec<Entry>> {
-        wire::decode(&self.roster_key().open_loose(&VERSION, 0, sealed.strip_prefix(&VERSION)?)?).ok()
+    fn open_deposit(&self, sealed: &[u8]) -> Option<(Vec<Entry>, Stamps)> {
+        let (version, sealed) = sealed.split_first_chunk()?;
+        let plain = self.roster_key().open_loose(version, 0, sealed)?;
+        match *version {
+            VERSION => Some((wire::decode(&plain).ok()?, Vec::new())),
+            STAMPED_VERSION => wire::decode(&plain).ok(),
+            _ => None,
+        }
     }
 
-    pub(super) fn handle_deposit(&mut self, sealed: &[u8]) -> Result<(), Error> {
-        self.keep_forgotten(self.open_deposit(sealed).unwrap_or_default()).map(drop)
+    pub(super) fn handle_deposit(&mut self, now: Instant, sealed: &[u8]) -> Result<(), Error> {
+        self.keep_forgotten(now, self.open_deposit(sealed).unwrap_or_default()).map(drop)
     }
 
     /// It may come after the mail that needs it.
-    pub(super) fn receive_deposit(&mut self, sealed: &[u8]) -> Result<(), Stop> {
-        if self.keep_forgotten(self.open_deposit(sealed).ok_or(Discard::Unopened)?)? {
+    pub(super) fn receive_deposit(&mut self, now: Instant, sealed: &[u8]) -> Result<(), Stop> {
+        if self.keep_forgotten(now, self.open_deposit(sealed).ok_or(Discard::Unopened)?)? {
             self.tell_node(ToNode::Reconsider);
         }
         Ok(())
     }
 
     /// Keeps the entries of those whom we no longer know. True if there are any.
-    fn keep_forgotten(&mut self, entries: Vec<Entry>) -> Result<bool, Error> {
+    fn keep_forgotten(
+        &mut self,
+        now: Instant,
+        (entries, stamps): (Vec<Entry>, Stamps),
+    ) -> Result<bool, Error> {
+        for (entry, stamp) in entries.iter().zip(stamps).filter(|&(_, stamp)| stamp > 0) {
+            self.recall_block(now, entry, stamp)?;
+        }
         let mut has_any = false;
         for entry in entries {
             if self.handle_of_entry(&entry)? != Some(entry.handle) {
@@ -113,6 +137,27 @@ impl<S: Storage> Client<S> {
             }
         }
         Ok(has_any)
+    }
+
+    /// Repeats a block or an unblock that a forgotten life made, unless ours is later.
+    fn recall_block(&mut self, now: Instant, entry: &Entry, stamp: u64) -> Result<(), Error> {
+        let Some(handle) = self.handle_of_entry(entry)? else { return Ok(()) };
+        let read = |it: &Conversation| (it.contact.clone(), it.inbox.is_of_this_life);
+        let (contact, is_of_this_life) = self.book.read(&self.records, handle, read)?;
+        let is_added_since = self.was_restored() && is_of_this_life && !contact.name.is_empty();
+        let ours: Option<u64> = self.records.find(Table::BlockStamp, handle.into())?;
+        if ours.map_or(is_added_since, |ours| ours >= stamp) {
+            return Ok(());
+        }
+        let trust = match contact.trust {
+            _ if entry.is_blocked => Trust::Blocked,
+            Trust::Blocked if contact.name.is_empty() => Trust::Stranger,
+            Trust::Blocked => Trust::Accepted,
+            trust => trust,
+        };
+        self.set_trust(now, &contact.card.key, trust)?;
+        self.records.put(Table::BlockStamp, handle.into(), &stamp);
+        Ok(())
     }
 
     /// The trust of someone who is met anew. The device that a backup is from may have blocked them since.

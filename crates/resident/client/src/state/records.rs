@@ -81,8 +81,10 @@ pub enum Table {
     Group = 60,
     /// By handle, what others have said of a contact's card.
     Rumour,
-    /// By the serial of a check-in, those that it has replaced.
+    /// By the serial of a check-in, the label of the one that has replaced it.
     ReplacedBy,
+    /// By handle, a stamp that rises with each block and unblock.
+    BlockStamp,
     /// It has one row.
     Pass = 72,
 }
