@@ -25,6 +25,11 @@ impl Class {
         }
     }
 
+    /// Packing may add a byte, and a post names its group in 13 more.
+    pub const fn largest_packed_bytes(self) -> usize {
+        self.largest_body_bytes() + if matches!(self, Self::Emergency) { 1 } else { 14 }
+    }
+
     pub const fn kind(self) -> Kind {
         match self {
             Self::Emergency => Kind::Emergency,
@@ -60,8 +65,8 @@ impl Kind {
         Self::SEALING_BYTES
             + match self {
                 Self::Emergency => Class::Emergency.largest_body_bytes(),
-                Self::Normal => Class::Normal.largest_body_bytes(),
-                Self::Bulk => Class::Bulk.largest_body_bytes(),
+                Self::Normal => Class::Normal.largest_packed_bytes(),
+                Self::Bulk => Class::Bulk.largest_packed_bytes(),
                 Self::UrgentReceipt | Self::Receipt => 0,
                 Self::Note => 64 << 10,
             }

@@ -46,8 +46,7 @@ impl Body {
     /// Puts a part before the others. It counts towards the class's limit.
     pub fn with(self, part: Part) -> Self {
         let packed = self.packed.map(|rest| Bytes::from([&part.encode(), &rest[..]].concat()));
-        // Packing may add a byte.
-        Self { packed: packed.filter(|it| it.len() <= self.class.largest_body_bytes() + 1), ..self }
+        Self { packed: packed.filter(|it| it.len() <= self.class.largest_packed_bytes()), ..self }
     }
 
     /// False if it would be refused for its size.

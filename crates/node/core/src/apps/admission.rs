@@ -142,7 +142,7 @@ impl Apps {
             Class::Bulk => has_room(Claim::Bulk),
         };
         // The size is that of the packed body, and packing may add a byte.
-        let refusal = if body_bytes as usize > class.largest_body_bytes() + 1 {
+        let refusal = if body_bytes as usize > class.largest_packed_bytes() {
             Some(Refusal::Invalid)
         } else if class == Class::Bulk && sealed_bytes > cx.custody.largest_file_bytes() {
             let most = cx.custody.largest_file_bytes() as u32;
