@@ -84,6 +84,8 @@ pub enum GroupEvent {
     Changed { group: Box<Group>, by: Option<ResidentKey>, changes: Vec<GroupChange> },
     /// Each copy is a message of its own, whose events follow.
     Posted { id: MessageId, group: GroupId, body: Body, copies: Vec<(ResidentKey, MessageId)> },
+    /// This copy, which has just been cancelled, was never sealed, and so can't arrive.
+    Unsent { id: MessageId },
 }
 
 /// What a message between two members has to do with their group.

@@ -10,7 +10,7 @@ use crate::expiry::{Expiry, TimeLeft};
 use crate::seal::Recipe;
 use crate::state::{Conversation, Outgoing, Sealing, Table};
 use crate::wire::Cancelled;
-use crate::{Body, Draft, Error, Event, InGroup, Lateness, MessageId, Storage};
+use crate::{Body, Draft, Error, Event, GroupEvent, InGroup, Lateness, MessageId, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
 const EXPIRED_REACH: u32 = 4096;
@@ -158,6 +158,9 @@ impl<S: Storage> Client<S> {
             return Ok(false);
         };
         self.events.push(Event::Cancelled { id });
+        if message.sealed.is_none() && id >= MessageId::FIRST_OF_GROUPS {
+            self.events.push(Event::Group(GroupEvent::Unsent { id }));
+        }
         self.abandon(serial, message);
         // The next message tells them not to wait for this one.
         let mark = self.naming_of(&message).mark;

@@ -48,6 +48,14 @@ impl Store {
                     self.run(sql, (label.0.cast_signed(), line, hex::encode(member.0)))?;
                 }
             }
+            Event::Group(GroupEvent::Unsent { id }) => {
+                let sql = format!(
+                    "DELETE FROM copy WHERE label = ? AND {}
+                        AND (SELECT count(*) FROM copy AS any WHERE any.message = copy.message) > 1",
+                    is_stopped()
+                );
+                self.run(&sql, [id.0.cast_signed()])?;
+            }
             Event::Queued { draft, .. } => return Ok(draft.body.in_group().is_some()),
             Event::Shown { from, pos, body, age } if let Some(kind) = body.in_group() => {
                 let line = self.put_in_group(from, *pos, kind, revisions)?;
@@ -185,29 +193,29 @@ impl Store {
             "UPDATE message SET state = copy.state, overdue = copy.overdue, refusal = copy.refusal FROM copy
             WHERE copy.label = ? AND id = copy.message AND message.label IS NOT NULL RETURNING message.label";
         let Some(post) = self.value::<i64>(sql, [copy])? else { return Ok(false) };
-        let was_waiting =
-            self.value("SELECT state = 'waiting' FROM copy WHERE label = ?", [copy])? == Some(true);
         *id = MessageId(post.cast_unsigned());
         self.record(&event, revisions)?;
         let sql =
             "UPDATE copy SET state = message.state, overdue = message.overdue, refusal = message.refusal
             FROM message WHERE copy.label = ? AND id = copy.message";
         self.run(sql, [copy])?;
-        if was_waiting && matches!(event, Event::Cancelled { .. }) {
-            // It was stopped for someone who is to get no posts, so the others' copies are all that the line is about.
-            let sql = format!(
-                "DELETE FROM copy WHERE label = ?1 AND (SELECT count(*) FROM copy AS any WHERE any.message = copy.message) > 1
-                AND EXISTS (SELECT 1 FROM member JOIN contact USING (key) WHERE key = copy.member
-                    AND group_key = (SELECT contact FROM message WHERE id = copy.message)
-                    AND (standing = 'unlisted' OR trust = 'blocked' OR {IS_REPLACED}))"
-            );
-            self.run(&sql, [copy])?;
-        }
-        let sql = "UPDATE message SET (state, overdue, refusal, is_resent) = (
-            SELECT state, overdue, refusal, is_resent FROM copy WHERE copy.message = id ORDER BY state = 'delivered', is_resent,
-                instr('waiting refused withheld saved expired cancelled', state) LIMIT 1) WHERE label = ?";
-        self.run(sql, [post]).and(Ok(true))
+        let sql = format!(
+            "UPDATE message SET (state, overdue, refusal, is_resent) = (
+            SELECT state, overdue, refusal, is_resent FROM copy WHERE copy.message = id ORDER BY {}, state = 'delivered',
+                is_resent, instr('waiting refused withheld saved expired cancelled', state) LIMIT 1) WHERE label = ?",
+            is_stopped()
+        );
+        self.run(&sql, [post]).and(Ok(true))
     }
+}
+
+/// A copy was cancelled for someone who is to get no posts, so the line's state is that of the others.
+fn is_stopped() -> String {
+    format!(
+        "copy.state = 'cancelled' AND EXISTS (SELECT 1 FROM member JOIN contact USING (key) WHERE key = copy.member
+            AND group_key = (SELECT contact FROM message WHERE id = copy.message)
+            AND (standing = 'unlisted' OR trust = 'blocked' OR {IS_REPLACED}))"
+    )
 }
 
 fn label_in(event: &mut Event) -> Option<&mut MessageId> {
