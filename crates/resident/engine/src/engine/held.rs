@@ -3,25 +3,29 @@
 //! The plan has the key for calls, the dispatchers and the gateways' places, so an app that has just attached takes its
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
 //!
-//! A post that was written with no gateway waits in the same way for the mail that is there, which may remove a member.
+//! A post that was written with no gateway waits in the same way for the texts that are there, which may remove a member.
 
 use std::time::Duration;
 
 use harbor_bundle::app::{Bulletin, ToApp};
-use harbor_bundle::{Call, Instant};
+use harbor_bundle::{Call, Instant, Kind};
 
 use super::Engine;
 use super::collecting::Collection;
 use crate::api::{PLAN_WAIT, Problem};
 
-/// A photo in the mailbox holds a post up for no longer than this.
+/// Texts that keep coming hold a post up for no longer than this.
 const MAIL_WAIT: Duration = Duration::from_secs(10);
+/// A gateway hands over texts before files. Of its answers about the backlog since the latest text, the first may be
+/// from before our word on that text, and the second may go ahead of the next texts. After the third, only files are left.
+const QUIET_ANSWERS: u8 = 3;
 
 /// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
 #[derive(Default)]
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
     awaits_mail_until: Option<Instant>,
+    answers_since_text: u8,
     packets: Vec<ToApp>,
     /// CAP files are applied to these once the gateway has given them all.
     has_new_alerts: bool,
@@ -69,8 +73,15 @@ impl Engine {
             self.held.await_plan(self.now);
             self.held.awaits_mail_until = self.has_unsealed_post(None).then(|| self.now + MAIL_WAIT);
         }
-        if let ToApp::Backlog { unanswered, waiting } = packet {
-            self.hear_backlog(unanswered, waiting);
+        match &packet {
+            &ToApp::Backlog { unanswered, waiting } => {
+                self.held.answers_since_text = self.held.answers_since_text.saturating_add(1);
+                self.hear_backlog(unanswered, waiting);
+            }
+            ToApp::Deliver(delivery) if delivery.envelope.kind != Kind::Bulk => {
+                self.held.answers_since_text = 0
+            }
+            _ => {}
         }
         self.held.has_new_alerts |= matches!(packet, ToApp::Bulletin(Bulletin::Alert { .. }));
         if self.must_hold(&packet) {
@@ -87,7 +98,8 @@ impl Engine {
             self.apply_cap_to_latecomers()?;
         }
         self.held.awaits_plan_until.take_if(|until| *until <= self.now);
-        if self.held.awaits_mail_until.is_some_and(|until| until <= self.now || self.collect()) {
+        let has_texts = self.held.answers_since_text >= QUIET_ANSWERS && !self.held.awaits_plan();
+        if self.held.awaits_mail_until.is_some_and(|until| until <= self.now || has_texts || self.collect()) {
             (self.held.awaits_mail_until, self.held.collection) = (None, Collection::Open);
         }
         std::mem::take(&mut self.held.packets).into_iter().try_for_each(|packet| self.pass_to_client(packet))
