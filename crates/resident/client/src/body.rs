@@ -49,6 +49,10 @@ impl Body {
         Self { packed: packed.filter(|it| it.len() <= self.class.largest_packed_bytes()), ..self }
     }
 
+    pub fn with_if_it_fits(self, part: Part) -> Self {
+        Some(self.clone().with(part)).filter(Self::fits).unwrap_or(self)
+    }
+
     /// False if it would be refused for its size.
     pub fn fits(&self) -> bool {
         self.packed.is_some()

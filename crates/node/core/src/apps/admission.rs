@@ -141,7 +141,6 @@ impl Apps {
             }
             Class::Bulk => has_room(Claim::Bulk),
         };
-        // The size is that of the packed body, and packing may add a byte.
         let refusal = if body_bytes as usize > class.largest_packed_bytes() {
             Some(Refusal::Invalid)
         } else if class == Class::Bulk && sealed_bytes > cx.custody.largest_file_bytes() {

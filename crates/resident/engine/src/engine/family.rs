@@ -80,22 +80,31 @@ impl Engine {
         }))
     }
 
-    /// Call before a check-in, which will tell a restored reader that their row is up to date.
-    pub(super) fn repeat_lost_needs(&mut self, to: &Known) -> Result<(), Problem> {
-        let ids = self.store.tidings(&to.card.key)?.under_way.needs.into_iter();
+    /// Call before a check-in. It repeats the needs that a restored reader may have lost, unless the check-in ends them.
+    /// True if the check-in is to tell that reader that their row is up to date.
+    pub(super) fn make_up_for_restore(&mut self, to: &Known, ends_needs: bool) -> Result<bool, Problem> {
+        let Some(lost_up_to) = self.store.restored_after(&to.card.key)? else { return Ok(false) };
+        let tidings = self.store.tidings(&to.card.key)?;
+        let mut is_whole = tidings.delivered.check_in <= Some(lost_up_to);
+        let ids = tidings.under_way.needs.into_iter().filter(|_| !ends_needs);
         let needs = ids.filter_map(|id| self.store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()?;
         for (place, need) in needs.iter().enumerate() {
             if let Some(Item::CheckIn { people, .. }) = need.item
                 && need.state == State::Delivered
+                && need.id <= lost_up_to
                 && needs[place + 1..].iter().all(|later| later.text != need.text)
-                && self.store.may_have_lost(need)?
             {
+                // She may have ended it since.
+                if self.store.is_from_own_backup(need)? {
+                    is_whole = false;
+                    continue;
+                }
                 let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false };
                 let content = Content::Item { item, words: need.text.clone().unwrap_or_default() };
-                self.write(&need.contact, to, Label::random(), &content)?;
+                self.write(&need.contact, to, Label::random(), &content, false)?;
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Those that it replaced go again, unless she has erased them.

@@ -22,14 +22,15 @@ impl Engine {
     ) -> Result<Option<Message>, Problem> {
         if self.store.message_labelled(label)?.is_none() {
             let known = self.known(contact)?;
-            if let Content::Item { item: Item::CheckIn { replaces_need: false, .. }, .. } = content {
-                self.repeat_lost_needs(&known)?;
-            }
+            let is_whole = matches!(content, Content::Item { item: Item::CheckIn { replaces_need, .. }, .. }
+                if self.make_up_for_restore(&known, *replaces_need)?);
             match party::of(&known.card.key) {
                 Party::Dispatch => self.add_to_call(label, content)?,
                 Party::Caller => self.reply(&known, label, content)?,
                 Party::Group => self.post(&known, label, content, None)?,
-                Party::Person | Party::Unidentified => self.write(contact, &known, label, content)?,
+                Party::Person | Party::Unidentified => {
+                    self.write(contact, &known, label, content, is_whole)?
+                }
             }
         }
         Ok(self.store.message_labelled(label)?)
@@ -41,6 +42,7 @@ impl Engine {
         known: &Known,
         label: Label,
         content: &Content,
+        is_whole: bool,
     ) -> Result<(), Problem> {
         let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
         let (to, body, now) = (known.card, pack(content, is_urgent && known.is_walk_up)?, self.now);
@@ -56,7 +58,7 @@ impl Engine {
             self.ensure_consent(known)?;
         }
         self.take_back_identity()?;
-        let body = self.with_own_name(to, body)?;
+        let body = self.with_own_name(to, if is_whole { item::make_whole(body) } else { body })?;
         let draft = Draft { id: label.into(), to, body, lifetime: self.viewer()?.1.plan.region.lifetime() };
         let (client, _) = self.resident()?;
         client.send(now, draft)?;
@@ -75,8 +77,7 @@ impl Engine {
         if is_withheld || !self.store.lacks_own_name(&to.key)? {
             return Ok(body);
         }
-        let named = body.clone().with(Part::Name(item::short_name(&self.name)));
-        Ok(if named.fits() { named } else { body })
+        Ok(body.with_if_it_fits(Part::Name(item::short_name(&self.name))))
     }
 
     pub(super) fn ensure_room(&self, class: Class) -> Result<(), Problem> {

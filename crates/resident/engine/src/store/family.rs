@@ -1,7 +1,7 @@
 //! The items that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{CheckIn, Part};
+use harbor_client::{CheckIn, Event, Part};
 
 use super::{Known, Revisions, Spelt, Store};
 use crate::api::{Degrees, Directions, Item, Message};
@@ -19,11 +19,11 @@ impl Store {
         let name = parts.iter().find_map(|it| if let Part::Name(name) = it { Some(&**name) } else { None });
         self.take_name(id, name, is_theirs)?;
         let Some(item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
-        if is_theirs && matches!(item, Item::CheckIn { .. }) {
+        if is_theirs && let Item::CheckIn { replaces_need, .. } = item {
             let sql =
                 "UPDATE contact SET is_from_backup = 0 FROM message WHERE id = ? AND key = message.contact
-                AND is_from_backup AND restored_at_ms IS NULL";
-            self.run(sql, [id])?;
+                AND is_from_backup AND (? OR ? AND restored_at_ms IS NULL)";
+            self.run(sql, (id, item::is_whole(parts), replaces_need))?;
         }
         self.run("UPDATE message SET item = ?2 WHERE id = ?1", (id, Spelt(item))).and(Ok(true))
     }
@@ -66,11 +66,22 @@ impl Store {
         Ok(!self.contacts_where(&format!("key = ? AND {IS_RELATIVE}"), [hex::encode(key.0)])?.is_empty())
     }
 
-    /// Whether their app was restored after this line of ours, and ours was not. Ours may have ended a need since its backup.
-    pub fn may_have_lost(&self, line: &Message) -> rusqlite::Result<bool> {
-        let sql = "SELECT 1 FROM message, profile WHERE contact = ? AND state = 'restored' AND id > ?
-            AND coalesce(restored_at_ms, 0) < ?";
-        Ok(self.value::<bool>(sql, (&line.contact, line.id, line.at_ms))?.is_some())
+    /// It is kept apart from the notice, which can be erased.
+    pub(super) fn follow_restores(&self, event: &Event) -> rusqlite::Result<()> {
+        let (Event::Restored { contact } | Event::Forked { from: contact, .. }) = event else {
+            return Ok(());
+        };
+        let sql = "UPDATE contact SET restored_after = (SELECT max(id) FROM message) WHERE key = ?";
+        self.run(sql, [hex::encode(contact.0)])
+    }
+
+    /// Their app may have lost our lines up to the one with this id.
+    pub fn restored_after(&self, key: &ResidentKey) -> rusqlite::Result<Option<i64>> {
+        Ok(self.value("SELECT restored_after FROM contact WHERE key = ?", [hex::encode(key.0)])?.flatten())
+    }
+
+    pub fn is_from_own_backup(&self, line: &Message) -> rusqlite::Result<bool> {
+        Ok(self.value::<bool>("SELECT 1 FROM profile WHERE restored_at_ms >= ?", [line.at_ms])?.is_some())
     }
 
     pub fn replaced_check_ins(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {

@@ -222,6 +222,7 @@ impl Storage for Store {
             }
             events.iter().try_for_each(|event| self.record(event, revisions))?;
             events.iter().try_for_each(|event| self.follow_own_name(event))?;
+            events.iter().try_for_each(|event| self.follow_restores(event))?;
             events.iter().try_for_each(|event| self.share_gaps(event, revisions))
         })?)
     }

@@ -18,7 +18,7 @@ pub struct Tidings {
     /// All that the resident wrote, those of them that have not failed, and those that are confirmed.
     pub written: Words,
     pub under_way: Words,
-    delivered: Words,
+    pub delivered: Words,
     /// Of their lines that are folded, discarded or unreadable, the latest, if no other is later.
     pub hidden: Option<i64>,
 }

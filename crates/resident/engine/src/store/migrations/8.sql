@@ -28,3 +28,7 @@ ALTER TABLE profile DROP first_revision;
 ALTER TABLE member ADD added_by_us_at INTEGER NOT NULL DEFAULT 0;
 -- It was sent again, and so only to some members.
 ALTER TABLE copy ADD is_repeat INTEGER NOT NULL DEFAULT 0;
+
+-- The last line of the history when the app last heard that either of the two had been restored.
+ALTER TABLE contact ADD restored_after INTEGER;
+UPDATE contact SET restored_after = (SELECT max(id) FROM message WHERE contact = key AND state = 'restored');
