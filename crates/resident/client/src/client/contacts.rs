@@ -4,7 +4,7 @@ use harbor_bundle::{Instant, ResidentKey};
 
 use super::{Client, next_stamp_ms};
 use crate::seal::{Secret, pair_secret};
-use crate::state::Conversation;
+use crate::state::{Conversation, Table};
 use crate::{Card, Contact, Error, Event, Storage, Trust};
 
 /// A long name in a script of three bytes a letter.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use harbor_applink::Gateway;
 use harbor_bundle::app::{GatewayClock, Packet, ToApp};
-use harbor_bundle::{Instant, Mailbox};
+use harbor_bundle::{Instant, Kind, Mailbox};
 use harbor_calls::Marks;
 use harbor_engine::api::{
     Base64, Call, Command, Content, Conversation, Found, Label, Mark, Message, Problem, Section, Stage, State,
 };
-use harbor_engine::{Database, Engine, Now, Order, Traffic};
+use harbor_engine::{Database, Engine, Now, Order, Reserve, Traffic};
 use harbor_region::{Desk, LinkId, NodeId, NodeKeys, OperatorKey, Plan, Position, Region};
 use harbor_stack::{AppConnection, Atlas, Config, Input, Output, SecondFolder, Stack};
 use harbor_store::MemoryDisk;
@@ -67,12 +67,18 @@ struct Node {
     second: Option<SecondFolder<MemoryDisk>>,
 }
 
+type OpenReserve = dyn Fn(&Database, &str) -> Box<dyn Reserve>;
+
 pub struct App {
     pub name: &'static str,
     pub home: usize,
     pub wall_ahead: Duration,
     /// The next delivery never gets to it, so its gateway keeps that until it attaches again.
     pub misses_next: bool,
+    /// Nor does any of this kind.
+    pub misses: Option<Kind>,
+    /// Sets the device's room as the app opens, given its connection and the database's name.
+    pub reserve: Box<OpenReserve>,
     engine: Option<Engine>,
     /// A database in memory lasts while any connection to it does.
     database: (String, Database),
@@ -151,6 +157,8 @@ impl County {
             home,
             wall_ahead: Duration::ZERO,
             misses_next: false,
+            misses: None,
+            reserve: Box::new(|_, _| Box::new(())),
             engine: None,
             database,
             link: None,
@@ -319,7 +327,8 @@ impl County {
     pub fn open(&mut self, who: usize) {
         if !self.is_running(who) {
             let database = Database::open(&self.apps[who].database.0).unwrap();
-            self.apps[who].engine = Some(Engine::open(database, self.reading(who)).unwrap());
+            let reserve = (self.apps[who].reserve)(&database, &self.apps[who].database.0);
+            self.apps[who].engine = Some(Engine::with_reserve(database, reserve, self.reading(who)).unwrap());
             self.hear_orders(who);
         }
     }
@@ -512,8 +521,9 @@ impl County {
                 Delivery::App(node, connection, packet) => {
                     let who = self.apps.iter().position(|app| app.link == Some((node, connection)));
                     let Some(who) = who else { continue };
-                    if !(matches!(packet, ToApp::Deliver(_))
-                        && std::mem::take(&mut self.apps[who].misses_next))
+                    let app = &mut self.apps[who];
+                    if !matches!(&packet, ToApp::Deliver(it)
+                        if app.misses == Some(it.envelope.kind) || std::mem::take(&mut app.misses_next))
                     {
                         self.tell(who, Traffic::Packet(packet));
                     }

@@ -1,6 +1,7 @@
 //! Only a key itself settles where its home is, and whether it is a walk-up identity.
 
-use harbor_engine::api::{Command, Consent, Conversation, State};
+use harbor_bundle::Kind;
+use harbor_engine::api::{Command, Consent, Content, Conversation, State};
 
 use crate::county::{County, HALL, HILL};
 use crate::street::{ANA, BEN, CAI, EVE, street};
@@ -95,4 +96,24 @@ fn a_walk_up_says_so_though_his_card_did_not_and_that_stays_for_good() {
     street.say(BEN, &ana, "Trust me");
     street.know(ANA, &[BEN]);
     assert_eq!((street.has_read(ANA).len(), street.look_at(ANA, "Ben").is_walk_up), (1, true));
+}
+
+#[test]
+fn a_strangers_card_finds_her_emergency_before_her_identity_has_come() {
+    let mut street = street();
+    street.know(ANA, &[BEN]);
+    // With no fast way to him, she writes under an alias.
+    street.kill_node(HILL);
+    street.run_s(60);
+    street.try_send(ANA, "Ben", Content::Emergency("Trapped".into())).unwrap();
+    street.stop(ANA);
+    street.start_node(HILL);
+    street.apps[BEN].misses = Some(Kind::Receipt);
+    street.run_s(10);
+    street.start(BEN);
+    street.run_s(60);
+    street.open(ANA);
+    let card = street.card_of(ANA);
+    assert_eq!(street.has_read(BEN), ["Trapped"]);
+    assert_eq!(street.look_at(BEN, &card).last.and_then(|it| it.text).as_deref(), Some("Trapped"));
 }

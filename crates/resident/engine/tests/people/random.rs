@@ -5,7 +5,7 @@ use harbor_engine::api::{Command, Content, Item, Message, Relative};
 use crate::county::{County, HALL, seeds};
 use crate::street::{ANA, BEN, CAI, EVE, NEED, NO_NEED, SAFE, street};
 
-fn dice(seed: u64) -> impl FnMut(usize) -> usize {
+pub fn dice(seed: u64) -> impl FnMut(usize) -> usize {
     let mut state = seed;
     move |sides| {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
