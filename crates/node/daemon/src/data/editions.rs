@@ -21,6 +21,8 @@ pub(super) struct Editions {
     count: u64,
     /// No other copy of the folder will choose the same names.
     salt: u64,
+    /// The name that an earlier life gave it, until the next.
+    inherited: Option<PathBuf>,
 }
 
 impl Editions {
@@ -38,12 +40,12 @@ impl Editions {
         let folders = fs::read_dir(&place)?.flatten().map(|entry| entry.path()).filter(|it| it.is_dir());
         let mut found = BTreeSet::from_iter(folders.map(|folder| (count_of(&folder), folder)));
         let (owner, salt) = (owner.into(), getrandom::u64()?);
-        let mut editions = Self { place, _place: handle, owner, count: 0, salt };
+        let mut editions = Self { place, _place: handle, owner, count: 0, salt, inherited: None };
         let mut disk = match found.last().cloned() {
             Some((Some(count), latest)) => {
                 editions.count = count;
                 found.pop_last();
-                open_log(&latest)?
+                open_log(editions.inherited.insert(latest))?
             }
             _ => open_log(&editions.path())?,
         };
@@ -65,12 +67,13 @@ impl Editions {
     }
 
     pub fn path(&self) -> PathBuf {
-        self.place.join(format!("{}-{:x}-{:016x}", self.owner, self.count, self.salt))
+        let own = || self.place.join(format!("{}-{:x}-{:016x}", self.owner, self.count, self.salt));
+        self.inherited.clone().unwrap_or_else(own)
     }
 
     /// Call after each sync.
     pub fn renew(&mut self, disk: &mut FileDisk) -> io::Result<()> {
-        self.count = self.count.wrapping_add(1);
+        (self.count, self.inherited) = (self.count.wrapping_add(1), None);
         disk.move_to(self.path())?;
         harbor_lasting::sync_name(&self.path())
     }
@@ -128,6 +131,14 @@ mod tests {
             let paths = files_in(&editions.path()).into_iter().map(|it| editions.path().join(it.to_string()));
             paths.map(|path| Ok((path.clone(), fs::read(path)?))).collect()
         }
+    }
+
+    #[test]
+    fn a_log_is_where_its_name_says_from_the_start() -> anyhow::Result<()> {
+        let site = tempfile::tempdir()?;
+        Life::begin(site.path(), "key")?.save("one")?;
+        assert!(!files_in(&Life::begin(site.path(), "key")?.0.path()).is_empty());
+        Ok(())
     }
 
     #[test]
