@@ -192,6 +192,25 @@ fn a_stolen_guest_comes_back_with_neither_an_old_plan_nor_an_old_file() -> Resul
 }
 
 #[test]
+fn signing_notes_the_endings_and_revocations_that_an_earlier_release_only_filed() -> Result<()> {
+    let office = neighbours()?;
+    let depot = *office.plan("hill")?.key(NodeId(0)).context("no key")?;
+    office.run("region revoke hill.toml Depot")?;
+    office.run("region sign hill.toml hill --allow-unreachable")?;
+    office.edit("bay.toml", "name = \"Depot (hill)\"", "name = \"Depot (hill)\"\nrevoked = true")?;
+    let founder = |county| anyhow::Ok(office.plan(county)?.succession.founder().context("no founder")?.0);
+    for county in ["hill", "moor"] {
+        let filed = format!("bay/counties/{}.plan", hex::encode(founder(county)?));
+        office.copy(&format!("{county}/region.plan"), &filed)?;
+    }
+    office.run("region sign bay.toml bay --allow-unreachable")?;
+    let plan = office.plan("bay")?;
+    assert!(plan.voids(&harbor_region::Holder { role: harbor_region::Role::Guest, name: "", key: &depot.0 }));
+    assert_eq!([plan.endings_with(&founder("hill")?), plan.endings_with(&founder("moor")?)], [0, 1]);
+    Ok(())
+}
+
+#[test]
 fn either_side_ends_a_treaty_and_it_can_be_signed_anew() -> Result<()> {
     let office = neighbours()?;
     let (before, border) = (office.plan("hill")?, members(&office, "bay", "bay-air")?);

@@ -154,6 +154,7 @@ impl Deployment {
         self.revoked.iter().for_each(|(role, key)| plan.retire(*role, key));
         self.void_revoked_guests(&mut plan, earlier().filter(|_| !options.overrule));
         plan.follow(earlier());
+        self.note_past_treaties(&mut plan);
         plan.keep_former(earlier());
         self.note_revocations(&mut plan);
         if let Some((own, latest)) = self.signed_here.as_ref().zip(self.latest.as_ref()) {

@@ -133,6 +133,13 @@ impl Plan {
         (0..).take_while(|&count| self.past.retired.contains(&ending(founder, count))).count()
     }
 
+    /// There has been a treaty with that county. Call it after [`Self::follow`].
+    pub fn note_past_treaty(&mut self, founder: &[u8; 32]) {
+        if self.region.counties().iter().all(|county| county.founder != *founder) {
+            self.past.retired.insert(ending(founder, 0));
+        }
+    }
+
     fn beginnings(&self) -> BTreeSet<Print> {
         let founders = self.region.counties().iter().map(|county| &county.founder);
         founders.map(|founder| beginning(founder, self.endings_with(founder))).collect()

@@ -11,6 +11,7 @@ use super::{Deployment, write_private};
 use crate::configure::PLAN_FILE;
 use crate::treaty::Theirs;
 
+const FOLDER: &str = "counties";
 /// Enough of a plan to hold its founding key.
 const HEADER_BYTES: u64 = 64;
 
@@ -90,8 +91,17 @@ impl Deployment {
         self.treating.iter().try_for_each(|(founder, signed)| write_private(&self.path_of(founder), signed))
     }
 
+    /// Release 0.5 kept no count of endings in the plan, but the folder has a plan of each county that had a treaty.
+    pub(super) fn note_past_treaties(&self, next: &mut Plan) {
+        for file in std::fs::read_dir(self.folder.join(FOLDER)).into_iter().flatten().flatten() {
+            let founder =
+                file.path().file_stem().and_then(|it| hex::FromHex::from_hex(it.as_encoded_bytes()).ok());
+            founder.iter().for_each(|founder| next.note_past_treaty(founder));
+        }
+    }
+
     fn path_of(&self, founder: &OperatorId) -> PathBuf {
-        self.folder.join("counties").join(hex::encode(founder.0)).with_extension("plan")
+        self.folder.join(FOLDER).join(hex::encode(founder.0)).with_extension("plan")
     }
 
     /// Only a treaty adds trust, so that an old copy of the region file brings back no county and no stolen key.

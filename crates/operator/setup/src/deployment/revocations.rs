@@ -40,7 +40,7 @@ impl Deployment {
         Ok(())
     }
 
-    /// A guest's key that is revoked here, or replaced by its county, never comes back. One whose treaty has only ended may.
+    /// A guest's key that is revoked here, or revoked or replaced by its county, never comes back. One whose treaty has only ended may.
     pub(super) fn void_revoked_guests<'a>(&self, next: &mut Plan, earlier: impl Iterator<Item = &'a Plan>) {
         let earlier = Vec::from_iter(earlier);
         // The file keeps the number of a revocation after the guest has got another key.
@@ -59,9 +59,11 @@ impl Deployment {
         let guests = next.region.guests().iter().filter(is_named).chain(trusted.filter(is_replaced));
         let mut keys = Vec::from_iter(guests.map(|guest| guest.key));
         for region in earlier.iter().map(|plan| &plan.region).chain([&next.region]) {
-            keys.extend(
-                self.kept_plans(region, &[]).iter().flat_map(|it| shut_out(region, &it.founder, &it.plan)),
-            );
+            for theirs in self.kept_plans(region, &[]) {
+                let revoked = region.guests().iter().filter(|it| region.node(it.node).revoked);
+                keys.extend(revoked.map(|it| it.key).filter(|key| theirs.plan.has_retired(key)));
+                keys.extend(shut_out(region, &theirs.founder, &theirs.plan));
+            }
         }
         keys.iter().for_each(|key| next.retire(Role::Guest, &key.0));
     }
