@@ -9,6 +9,8 @@ use crate::ModemEvent;
 
 /// A neighbour answers mail at once, so this many frames in a row are seldom all met with silence.
 const UNANSWERED_FRAMES: u32 = 8;
+/// Frames that are closer count as one, as a broadcast sends many and asks for no answer.
+const LEAST_GAP: Duration = Duration::from_secs(5);
 /// The neighbours may really be gone, so each reset that doesn't help doubles the wait.
 const PATIENCE: Backoff = Backoff::new(Duration::from_secs(60), Duration::from_secs(3600));
 
@@ -24,12 +26,13 @@ pub enum ReceiverFault {
 pub struct Hearing {
     /// When the first frame left since one was heard, and how many have.
     unanswered: Option<(Instant, u32)>,
+    next_counts_at: Instant,
     patience: Backoff,
 }
 
 impl Default for Hearing {
     fn default() -> Self {
-        Self { unanswered: None, patience: PATIENCE }
+        Self { unanswered: None, next_counts_at: Instant::ZERO, patience: PATIENCE }
     }
 }
 
@@ -38,7 +41,8 @@ impl Hearing {
     pub fn handle_event(&mut self, now: Instant, event: &ModemEvent) -> Result<(), ReceiverFault> {
         match event {
             ModemEvent::Heard(_) => *self = Self::default(),
-            ModemEvent::Left => {
+            ModemEvent::Left if now >= self.next_counts_at => {
+                self.next_counts_at = now + LEAST_GAP;
                 let (since, frames) = self.unanswered.get_or_insert((now, 0));
                 *frames += 1;
                 if *frames >= UNANSWERED_FRAMES && now - *since >= self.patience.wait() {
@@ -68,6 +72,15 @@ mod tests {
             hearing.handle_event(now, &ModemEvent::Left).is_err()
         };
         (0..3600).step_by(5).filter(|&second| is_reset(second)).collect()
+    }
+
+    #[test]
+    fn a_broadcast_after_a_lull_resets_no_modem() {
+        let mut hearing = Hearing::default();
+        for ms in [0].into_iter().chain((62_000..87_000).step_by(600)) {
+            let now = Instant::ZERO + Duration::from_millis(ms);
+            assert_eq!(hearing.handle_event(now, &ModemEvent::Left), Ok(()));
+        }
     }
 
     #[test]
