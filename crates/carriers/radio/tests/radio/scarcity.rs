@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Kind;
+use harbor_bundle::{Deferral, Kind};
 use harbor_modem::Statement;
 use harbor_radio::ModemEvent;
 use harbor_region::{Channel, ChannelId};
@@ -57,6 +57,51 @@ fn a_neighbour_that_has_spent_its_duty_is_not_taken_for_dead() {
         rig.send(0, 1, kind, 20);
         rig.finish(secs(2 * HOUR_S));
         assert!(rig.hosts[0].has_given_none_back(), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_neighbour_that_dies_with_its_duty_spent_is_soon_given_up_on() {
+    for seed in 0..5 {
+        let mut rig = Rig::pair(seed, |channel| channel.duty = 0.01);
+        for _ in 0..120 {
+            rig.send(1, 0, Kind::Emergency, 100);
+            rig.run(secs(1));
+        }
+        rig.kill(1);
+        let emergency = rig.send(0, 1, Kind::Emergency, 20);
+        assert!(rig.run_until(secs(150), |rig| rig.hosts[0].returned == [emergency]), "seed {seed}");
+    }
+}
+
+#[test]
+fn emergencies_for_dead_neighbours_leave_duty_for_a_live_one_where_losses_come_in_runs() {
+    let mut region = region(&[&[0, 1, 2, 3, 4]]);
+    let channel = &mut region.channels[0];
+    (channel.duty, channel.loss, channel.burst) = (0.01, 0.05, 3.0);
+    let mut rig = Rig::new(region, 1);
+    for dead in 1..4 {
+        rig.kill(dead);
+        rig.send(0, dead, Kind::Emergency, 120);
+    }
+    rig.run(secs(180));
+    assert_eq!(rig.hosts[0].returned.len(), 3);
+    let text = rig.send(0, 4, Kind::Normal, 40);
+    assert!(rig.run_until(secs(150), |rig| rig.wait_of(text).is_some()));
+}
+
+#[test]
+fn a_text_takes_the_duty_that_a_deferred_backlog_has_left() {
+    let mut rig = Rig::pair(1, |channel| channel.duty = 0.01);
+    for _ in 0..300 {
+        let mut bundle = rig.bundle(1, Kind::Normal, 100);
+        bundle.route.deferral = Deferral::at_least(secs(2 * HOUR_S));
+        rig.submit(0, bundle);
+    }
+    rig.run(secs(60));
+    for _ in 0..3 {
+        let text = rig.send(0, 1, Kind::Normal, 40);
+        assert!(rig.run_until(secs(60), |rig| rig.wait_of(text).is_some()));
     }
 }
 
