@@ -10,4 +10,4 @@
 
 **Tests.** `a_bundle_that_the_relay_gives_to_another_links_session_arrives_on_its_own_link` in `carriers/stream/tests/link/foreign.rs`, and the script of this name.
 
-**Cost, and what is left.** Two links to the same neighbour through the same relay are still not told apart.
+**Later.** Two links to the same neighbour through one relay were still not told apart. What one of them can't open now goes to the others. `so_does_one_where_both_links_lead_to_one_neighbour` shows that. With three such links, the third counts that bundle as forged.

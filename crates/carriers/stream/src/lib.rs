@@ -140,12 +140,13 @@ impl Streams {
             },
         }
         // A relay knows only this node's name, so where it stands in several links it uses their sessions alike.
-        for bundle in std::mem::take(&mut self.outbox.strays) {
-            let is_its = |link: &&mut Link| link.neighbour.is_foreign && link.neighbour.is_source_of(&bundle);
-            match self.links.iter_mut().find(is_its) {
-                Some(link) => link.take_stray(bundle),
-                None => self.outbox.count(Fault::Forged),
+        for (came_by, bundle) in std::mem::take(&mut self.outbox.strays) {
+            let may_be_its = |it: &Neighbour| it.is_foreign && it.link != came_by && it.is_source_of(&bundle);
+            let mut links = self.links.iter_mut().filter(|link| may_be_its(&link.neighbour)).peekable();
+            if links.peek().is_none() {
+                self.outbox.count(Fault::Forged);
             }
+            links.for_each(|link| link.take_stray(bundle.clone()));
         }
     }
 

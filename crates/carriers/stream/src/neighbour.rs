@@ -35,6 +35,8 @@ pub struct Neighbour {
     pub is_guest: bool,
     /// Whether another make of bundle node stands between us.
     pub is_foreign: bool,
+    /// Whether one does so in another link between us.
+    pub has_twin: bool,
     pub news_lifetime: NewsLifetime,
     /// The plan that this node runs, where the link is foreign.
     pub plan: Option<SignedPlan>,
@@ -50,7 +52,12 @@ impl Neighbour {
             let node = [(spec.a, spec.b), (spec.b, spec.a)].into_iter().find(|ends| ends.0 == local)?.1;
             let public = *plan.key(local).and(plan.peer_key(node))?;
             let (link, spec) = (LinkId(index as u16), spec.clone());
+            let others = foreign.links.iter().filter(|&&other| other != link);
+            let has_twin = others
+                .filter_map(|it| plan.region.links.get(it.index()))
+                .any(|it| [(it.a, it.b), (it.b, it.a)].contains(&(local, node)));
             Some(Self {
+                has_twin,
                 link,
                 spec,
                 local,
@@ -75,8 +82,8 @@ impl Neighbour {
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (self.link, &self.spec, self.public, self.is_foreign)
-            == (other.link, &other.spec, other.public, other.is_foreign)
+        (self.link, &self.spec, self.public, self.is_foreign, self.has_twin)
+            == (other.link, &other.spec, other.public, other.is_foreign, other.has_twin)
     }
 
     pub fn we_dial(&self) -> bool {

@@ -22,7 +22,7 @@ pub struct Outbox {
     /// A signed plan from across a foreign relay.
     pub plan: Option<bytes::Bytes>,
     /// Bundles that a foreign relay has given to one link's session, and that may be another's.
-    pub strays: Vec<Vec<u8>>,
+    pub strays: Vec<(LinkId, Vec<u8>)>,
     /// The wire version of each neighbour whose last handshake named another than ours.
     pub other_versions: BTreeMap<LinkId, u8>,
     pub faults: BTreeMap<&'static str, u64>,

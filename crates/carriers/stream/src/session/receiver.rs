@@ -179,7 +179,9 @@ impl Receiver {
             match self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox) {
                 Ok(found) => for_sender = found,
                 Err(fault) if self.peer == Peer::Own => return Err(fault),
-                Err(Fault::Forged) if !neighbour.is_source_of(bundle) => outbox.strays.push(bundle.to_vec()),
+                Err(Fault::Forged) if neighbour.has_twin || !neighbour.is_source_of(bundle) => {
+                    outbox.strays.push((neighbour.link, bundle.to_vec()))
+                }
                 Err(fault) => for_sender = segment.reject(fault, outbox),
             }
         }

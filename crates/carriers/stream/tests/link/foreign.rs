@@ -308,7 +308,16 @@ fn the_relay_is_never_sent_a_refusal_that_is_meant_for_the_neighbour() {
 
 #[test]
 fn a_bundle_that_the_relay_gives_to_another_links_session_arrives_on_its_own_link() {
-    let ((plan, keys), now) = (fork(), harbor_bundle::Instant::ZERO + seconds(1000));
+    arrives_by_the_session_of_a_link_to(2);
+}
+
+#[test]
+fn so_does_one_where_both_links_lead_to_one_neighbour() {
+    arrives_by_the_session_of_a_link_to(1);
+}
+
+fn arrives_by_the_session_of_a_link_to(far_end: usize) {
+    let ((plan, keys), now) = (fork(far_end), harbor_bundle::Instant::ZERO + seconds(1000));
     let mut b = meet_relay(Side::new(&plan, End::B, &keys[1], 0, now), true);
     let ticket = b.offer(now, bundle(Kind::Emergency, 50));
     let transfer = converse(&mut b, &[]);

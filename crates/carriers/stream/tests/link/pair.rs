@@ -38,11 +38,11 @@ pub fn region(link: &str) -> Region {
     Region::parse(&text).expect("the test's region is valid")
 }
 
-/// End `a` also has a link to a third node.
-pub fn fork() -> (Arc<Plan>, Vec<NodeKeys>) {
+/// End `a` has a second link, to end `b` or to a third node.
+pub fn fork(far_end: usize) -> (Arc<Plan>, Vec<NodeKeys>) {
     let mut region = region(FIBER);
     region.nodes.push(harbor_region::Node { name: "c".into(), ..region.nodes[1].clone() });
-    region.links.push(Link { name: "a-c".into(), b: NodeId::at(2), ..region.links[0].clone() });
+    region.links.push(Link { name: "a-c".into(), b: NodeId::at(far_end), ..region.links[0].clone() });
     let (plan, keys) = Plan::with_seeded_keys(region, 1);
     (Arc::new(plan), keys)
 }

@@ -214,7 +214,7 @@ fn a_photo_that_is_cancelled_on_the_way_gives_up_the_link() {
 
 #[test]
 fn one_links_remnants_leave_anothers_their_place_in_the_file() {
-    let ((plan, keys), now) = (fork(), harbor_bundle::Instant::ZERO);
+    let ((plan, keys), now) = (fork(2), harbor_bundle::Instant::ZERO);
     let mut side = Side::new(&plan, End::A, &keys[0], 0, now);
     let kept = |link: &str, id: u8, bytes| {
         let tag: [u8; 8] = blake3::hash(link.as_bytes()).as_bytes()[..8].try_into().unwrap();
