@@ -39,33 +39,32 @@ pub fn same_channel(id: ChannelId, from: &[Channel], to: &[Channel]) -> Option<C
 }
 
 /// Each channel of `new` on which a modem of this node could miss those that are still on `old`, and that one.
-pub fn retuned<'a>(
-    node: NodeId,
-    old: &'a [Channel],
-    new: &'a [Channel],
-) -> impl Iterator<Item = (ChannelId, &'a Channel)> {
-    let tuning = |it: &'a Channel| (&it.name, it.rate_bps, it.frame_bytes, it.radio);
+/// For a part that has been split off, it is the whole under the part's name.
+pub fn retuned(node: NodeId, old: &[Channel], new: &[Channel]) -> impl Iterator<Item = (ChannelId, Channel)> {
+    let tuning = |it: &Channel| (it.name.clone(), it.rate_bps, it.frame_bytes, it.radio);
     (0..).map(ChannelId).zip(new).filter_map(move |(id, channel)| {
-        let earlier = &old[same_channel(id, new, old)?.index()];
-        (earlier.members.contains(&node) && tuning(earlier) != tuning(channel)).then_some((id, earlier))
+        let earlier = match same_channel(id, new, old) {
+            Some(same) => old[same.index()].clone(),
+            None => Channel { name: channel.name.clone(), ..split_from(channel, old, new)?.clone() },
+        };
+        (earlier.members.contains(&node) && tuning(&earlier) != tuning(channel)).then_some((id, earlier))
+    })
+}
+
+/// The channel of `old` that all the members of a new one have left for it.
+fn split_from<'a>(part: &Channel, old: &'a [Channel], new: &[Channel]) -> Option<&'a Channel> {
+    (part.members.len() > 1 && old.iter().all(|other| other.name != part.name)).then_some(())?;
+    (0..).map(ChannelId).zip(old).find_map(|(id, whole)| {
+        let rest = &new[same_channel(id, old, new)?.index()];
+        let has_left = |member| whole.members.contains(member) && !rest.members.contains(member);
+        part.members.iter().all(has_left).then_some(whole)
     })
 }
 
 /// Whether `new` retunes or splits a channel of this node, so that the plan must cross it before it is taken up.
 pub fn parts_neighbours(node: NodeId, old: &[Channel], new: &[Channel]) -> bool {
-    let is_split = |(id, whole): (ChannelId, &Channel)| {
-        same_channel(id, old, new).is_some_and(|rest| {
-            let has_left =
-                |member| whole.members.contains(member) && !new[rest.index()].members.contains(member);
-            new.iter().any(|part| {
-                part.members.len() > 1
-                    && part.members.iter().all(has_left)
-                    && old.iter().all(|other| other.name != part.name)
-            })
-        })
-    };
     retuned(node, old, new).next().is_some()
-        || (0..).map(ChannelId).zip(old).filter(|(_, it)| it.members.contains(&node)).any(is_split)
+        || new.iter().filter_map(|part| split_from(part, old, new)).any(|whole| whole.members.contains(&node))
 }
 
 /// Pairs old with new, the lowest rank first, and uses each once.

@@ -9,7 +9,7 @@ use ed25519_dalek::SigningKey;
 use harbor_bundle::app::{Attach, Bulletin, BulletinRequest, Submit, ToApp, ToNode};
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_modem::{ModemCommand, ModemEvent};
-use harbor_region::{Alerter, ChannelId, NodeId, NodeKeys, OperatorKey, Plan, Region};
+use harbor_region::{Alerter, Channel, ChannelId, NodeId, NodeKeys, OperatorKey, Plan, Region};
 use harbor_stack::{AppConnection, Atlas, Config, Input, Output, Stack, Status};
 use harbor_store::MemoryDisk;
 
@@ -100,10 +100,19 @@ impl Net {
             .for_each(|(stack, worked)| stack.restore_channels(worked));
         let signed = site.signed.clone();
         self.give(node, Input::SignedPlan { signed, installed: None });
-        for channel in node.saturating_sub(1)..(node + 1).min(self.sites.len() - 1) {
-            self.give(node, Input::Modem(ChannelId(channel as u16), ModemEvent::Attached));
-        }
+        self.attach_modems(node, &[]);
         self.attach(node);
+    }
+
+    /// For each of its channels that it was not on before.
+    fn attach_modems(&mut self, node: usize, before: &[Channel]) {
+        let (plan, is_on) =
+            (self.sites[node].plan.clone(), |it: &Channel| it.members.contains(&NodeId::at(node)));
+        for (id, channel) in (0..).map(ChannelId).zip(&plan.region.channels) {
+            if is_on(channel) && !before.get(id.index()).is_some_and(is_on) {
+                self.give(node, Input::Modem(id, ModemEvent::Attached));
+            }
+        }
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -154,12 +163,19 @@ impl Net {
             self.now = next.max(self.now + Duration::from_micros(100));
             while let Some((_, from, channel, frame)) = self.flying.pop_front_if(|frame| frame.0 <= self.now)
             {
-                let to = 2 * channel.index() + 1 - from;
-                let rates =
-                    [from, to].map(|node| self.sites[node].plan.region.channels[channel.index()].rate_bps);
                 self.give(from, Input::Modem(channel, ModemEvent::Left));
-                if rates[0] == rates[1] && rates[0] != DEAF_BPS && !self.sites[to].is_deaf {
-                    self.give(to, Input::Modem(channel, ModemEvent::Heard(frame)));
+                let tuning = |net: &Self, node: usize| {
+                    let tuned = net.sites[node].plan.region.channels.get(channel.index())?;
+                    (tuned.members.contains(&NodeId::at(node)) && tuned.rate_bps != DEAF_BPS)
+                        .then_some(tuned.rate_bps)
+                };
+                for to in (0..self.sites.len()).filter(|&to| to != from) {
+                    if tuning(self, from).is_some()
+                        && tuning(self, from) == tuning(self, to)
+                        && !self.sites[to].is_deaf
+                    {
+                        self.give(to, Input::Modem(channel, ModemEvent::Heard(frame.clone())));
+                    }
                 }
             }
             (0..self.sites.len()).for_each(|node| self.drive(node));
@@ -218,12 +234,13 @@ impl Net {
                 _ => {}
             },
             Output::Plan(adoption) => {
-                let mut plan = open(&adoption.signed);
+                let (mut plan, before) = (open(&adoption.signed), site.plan.clone());
                 adoption.apply(&mut plan);
                 (site.plan, site.signed) = (Arc::new(plan), adoption.signed.clone());
                 let input = Input::Plan(site.plan.clone(), Arc::new(Atlas::new(&site.plan)), Vec::new());
                 self.flying.retain(|frame| frame.1 != node);
                 self.give(node, input);
+                self.attach_modems(node, &before.region.channels);
                 self.give(node, Input::SignedPlan { signed: adoption.signed, installed: None });
             }
             _ => {}

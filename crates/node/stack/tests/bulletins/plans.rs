@@ -105,12 +105,33 @@ fn a_plan_that_splits_a_channel_has_time_to_cross_it_first() {
     let mut net = Net::new(&region);
     let members = region.channels[0].members.split_off(2);
     region.channels.push(Channel { name: "part".into(), members, ..region.channels[0].clone() });
-    // This rig's air joins only pairs.
     (0..4).for_each(|node| net.ask(node, Publish(sign(&region, 2))));
     net.run(280);
     assert_eq!(net.serials(), [1; 4]);
     net.run(40);
     assert_eq!(net.serials(), [2; 4]);
+}
+
+#[test]
+fn radios_that_a_split_moves_to_a_dead_tuning_fall_back() {
+    let mut region = chain(4);
+    region.channels.truncate(1);
+    region.channels[0].members = (0..4).map(NodeId).collect();
+    let mut net = Net::new(&region);
+    let members = region.channels[0].members.split_off(2);
+    region.channels.push(Channel {
+        name: "part".into(),
+        members,
+        rate_bps: DEAF_BPS,
+        ..region.channels[0].clone()
+    });
+    net.ask(0, Publish(sign(&region, 2)));
+    net.run(3 * HOUR_S);
+    assert_eq!(net.serials(), [2; 4]);
+    region.channels[1].rate_bps = 4000;
+    net.ask(2, Publish(sign(&region, 3)));
+    net.run(3 * HOUR_S);
+    assert_eq!(net.serials(), [2, 2, 3, 3]);
 }
 
 #[test]
