@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_carrier::{ContactState, SegmentId, Urgency};
+use harbor_carrier::{ContactState, SegmentId};
 use harbor_region::NodeId;
 use harbor_routing::CarrierId;
 use harbor_tap::{Precedence, Rider, Way};
@@ -20,7 +20,7 @@ impl Rider for Board {
 
     fn announce(&self, carrier: CarrierId, add: &mut dyn FnMut(SegmentId, Precedence)) {
         for (segment, is_metered) in self.segments_due(carrier) {
-            add(segment, if is_metered { Precedence::WhenIdle } else { Precedence::As(Urgency::Routine) });
+            add(segment, if is_metered { Precedence::WhenIdle } else { Precedence::InTurn });
         }
     }
 

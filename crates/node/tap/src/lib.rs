@@ -18,6 +18,9 @@ pub use express::Express;
 /// What waits for an idle segment leaves the last of the duty to mail.
 const MOST_SPENT: f64 = 0.75;
 
+/// What goes in turn has one second in so many.
+const TURN_EVERY_S: u64 = 7;
+
 /// A segment, named so that a new plan doesn't change it.
 pub type Way = (CarrierId, SegmentId);
 
@@ -26,6 +29,8 @@ pub enum Precedence {
     As(Urgency),
     /// As prompt news, and before the node's own routine news, of which a link may have no end.
     Ahead,
+    /// As routine news, and before the node's own for a fixed part of the time.
+    InTurn,
     /// As routine news, but only while no emergency or text waits for the segment.
     WhenIdle,
 }
@@ -35,7 +40,7 @@ impl Precedence {
         match self {
             Self::As(urgency) => urgency,
             Self::Ahead => Urgency::Prompt,
-            Self::WhenIdle => Urgency::Routine,
+            Self::InTurn | Self::WhenIdle => Urgency::Routine,
         }
     }
 }
@@ -287,7 +292,8 @@ impl Backlog for WithRiders<'_> {
     fn news(&mut self, now: Instant, segment: SegmentId, most_bytes: usize) -> Option<Bytes> {
         let is_pressing = |&(on, urgency): &(SegmentId, Urgency)| on == segment && urgency < Urgency::Routine;
         let goes_first = |precedence| match precedence {
-            Precedence::Ahead => !self.backlog.announcements().iter().any(is_pressing),
+            Precedence::InTurn if !(now - Instant::ZERO).as_secs().is_multiple_of(TURN_EVERY_S) => false,
+            Precedence::Ahead | Precedence::InTurn => !self.backlog.announcements().iter().any(is_pressing),
             _ => precedence == Precedence::As(Urgency::Flash),
         };
         let news = if self.turns.iter().any(|turn| turn.1 == segment && goes_first(turn.2)) {
