@@ -10,4 +10,4 @@
 
 **Tests.** The script, and `an_emergency_for_a_cut_off_shelter_is_reported_but_not_one_that_waits_for_a_phone`.
 
-**Limit.** If two residents share the mailbox and one can be reached, the node can't tell whose the emergency is, and lists nothing.
+**Later.** If two residents shared the mailbox and one could be reached, nothing was listed. It now counts while any claimant who is still owed a turn has no route, unless an app at this node has taken it. `an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` shows that. The other may be its owner, if she is away or at a third node.

@@ -12,4 +12,4 @@
 
 **Cost.** In the worst case other counties' mail holds 70% of a store, and one file more. It was 45% and one file.
 
-**What is left.** Texts that stay after all can still close a border to other texts.
+**Later.** Texts that stayed after all still closed a border to other texts. Once the way to a node refuses the mail of over three mailboxes, texts for it no longer get the last part of the room. `texts_that_the_next_node_refuses_leave_the_way_open_to_texts_for_another` shows that. Our first version looked only at the texts' lane, and most of such a flood travels as bulk.

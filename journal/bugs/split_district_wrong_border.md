@@ -14,4 +14,4 @@
 
 **What failed.** We then played 1,574 random maps of two to five counties with up to three cut links, in which links still joined sender and reader. Ten failed. Two more cases now get spares: a district behind the split one, and a neighbour that only the other part borders. Choosing among a county's heirs by lot helped in none.
 
-**What is left.** Seven of those maps still fail. A trail rules out whole counties, so mail may not find a way that passes through the other part of a split county. `known_issue_mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders` shows one.
+**Later.** Seven of those maps still failed, as spares went to the other part only if it had an heir of the target. They now also go to up to three of its nodes whose borders lead there on the chart, once for each bundle. `mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders` shows one. The maps were not played again, and [the kind `splits`](../checks/waits.md) has taken their place.

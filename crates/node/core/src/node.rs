@@ -333,12 +333,12 @@ impl<D: Disk> Node<D> {
 
     /// The bundles that may be wanted where no IP path leads, for copying by hand. Each comes with its lane, and a
     /// ticket for each such place that `suits`.
-    pub fn stranded(&self, suits: impl Fn(NodeId) -> bool) -> impl Iterator<Item = (Lane, Vec<Ticket>)> {
+    pub fn stranded(&mut self, suits: impl Fn(NodeId) -> bool) -> impl Iterator<Item = (Lane, Vec<Ticket>)> {
         (0..self.custody.index.end() as u32).map(Key).filter_map(move |key| {
             let entry = self.custody.index.get(key)?;
             Some((
                 entry.lane,
-                stranded::copies((key, &entry), self.id, &self.router, &self.directory, &suits)?,
+                stranded::copies((key, &entry), self.id, &mut self.router, &self.directory, &suits)?,
             ))
         })
     }

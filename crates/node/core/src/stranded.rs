@@ -21,12 +21,10 @@ const READS: usize = 2;
 pub fn copies(
     (key, entry): (Key, &Entry),
     me: NodeId,
-    router: &Router,
+    router: &mut Router,
     directory: &Directory,
     suits: impl Fn(NodeId) -> bool,
 ) -> Option<Vec<Ticket>> {
-    // A stick goes between nodes of one region, and the plan does not say where any other is.
-    let suits = |node: NodeId| !node.is_abroad() && suits(node);
     let claimants = directory.claimants(entry.to).filter(|_| entry.role != Role::Note);
     let places = Vec::from_iter(claimants.map(|claimant| claimant.at));
     let (own, home) = (entry.course, Course::to(entry.to.home, Stage::Open));
@@ -40,6 +38,7 @@ pub fn copies(
     let stage = if home.target == me { Stage::Forwarded } else { Stage::Hinted };
     let mut shortcuts = Vec::from_iter(places.into_iter().map(|at| Course::to(at, stage)));
     for courses in [&mut ways, &mut shortcuts] {
+        *courses = courses.iter().flat_map(|&course| within_county(router, entry, course)).collect();
         courses.retain(|course| !router.reaches(course.target));
     }
     if ways.is_empty() && shortcuts.is_empty() {
@@ -53,6 +52,17 @@ pub fn copies(
         }
     }
     Some(courses.into_iter().map(|course| ticket(key, entry, course)).collect())
+}
+
+/// A stick goes between the nodes of one county. So mail for another is bound for a node at the border, which sends it on
+/// to its keeper, unless IP reaches one.
+fn within_county(router: &mut Router, entry: &Entry, course: Course) -> Vec<Course> {
+    if !course.target.is_abroad() {
+        return vec![course];
+    }
+    let nodes = router.border_nodes_towards(course.target);
+    let is_needed = entry.role != Role::Note && !nodes.iter().any(|&node| router.reaches(node));
+    nodes.into_iter().filter(|_| is_needed).map(|node| Course::to(node, Stage::Hinted)).collect()
 }
 
 /// `None` if the bundle has left meanwhile.

@@ -288,3 +288,19 @@ fn a_text_soon_goes_round_a_county_that_passes_nothing_on() {
         assert!(wait_s < 45 * 60, "the text waits for a repair, for {wait_s} s");
     }
 }
+
+/// The text's origin is destroyed, so its only copy waits at a shelter that Ann has left.
+#[test]
+fn a_homes_answer_goes_round_a_county_that_passes_nothing_on() {
+    let mut story = county_between(NO_WAY_BACK);
+    story.crowd = vec![4];
+    story.go(1000, ANN, 3);
+    story.at(1100, Action::Move { resident: ANN, node: None });
+    story.send(2 * HOUR_S, [ResidentId(3), ANN], 60);
+    story.at(2 * HOUR_S + 10, Action::Move { resident: ResidentId(3), node: None });
+    let nodes = vec![NodeId(1), NodeId(4)];
+    story.at(3 * HOUR_S, Action::Kill(nodes.clone()));
+    story.at(3 * HOUR_S + 1, Action::Start { nodes, disk: StartDisk::Empty });
+    story.go(4 * HOUR_S, ANN, 0);
+    story.play(24 * HOUR_S, &["unshown=0"]);
+}

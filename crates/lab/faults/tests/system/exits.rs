@@ -58,7 +58,6 @@ fn mail_passes_a_county_that_is_cut_in_two_by_the_part_that_borders_its_target()
 }
 
 #[test]
-#[should_panic(expected = "unshown is 2")]
-fn known_issue_mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders() {
+fn mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders() {
     passes("aabcd", [0, 4], &[(0, 1, WIFI), (0, 2, FIBER), (2, 1, WIFI), (1, 3, WIFI), (3, 4, WIFI)]);
 }

@@ -137,8 +137,7 @@ fn shadows_outlast_a_new_plan() {
 }
 
 #[test]
-#[should_panic(expected = "her texts wait for a repair")]
-fn known_issue_the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back() {
+fn the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back() {
     for relay in [1, 2].map(NodeId) {
         let mut story = two_relays();
         story.at(22, Action::Move { resident: ANN, node: None });
@@ -146,6 +145,19 @@ fn known_issue_the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_
         story.at(420, Action::Start { nodes: vec![relay], disk: StartDisk::Empty });
         let passed = overtakers(&story.play(24 * HOUR_S, &["unshown=0"]));
         assert!(passed <= 15, "her texts wait for a repair, and {passed} pass them");
+    }
+}
+
+#[test]
+fn a_relay_that_restarts_is_sent_little_again_and_still_has_its_holder() {
+    for (relay, dies) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut story = two_relays();
+        story.at(22, Action::Move { resident: ANN, node: None });
+        story.outage(relay, [110, 115]);
+        dies.then(|| story.at(500, Action::Kill(vec![NodeId::numbered(relay)])));
+        let outcome = story.play(24 * HOUR_S, &["unshown=0"]);
+        assert!(overtakers(&outcome) <= 15, "{} pass her texts", overtakers(&outcome));
+        assert!(dies || count(&outcome, "sent_for_relay") < TEXTS / 3);
     }
 }
 

@@ -35,7 +35,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::AppConnection;
-use crate::border::by_way_of_home;
+use crate::border::{by_way_of_home, outlook_past_borders};
 use crate::context::Context;
 use crate::custody::Custody;
 use crate::whereabouts::{Whereabouts, addressing};
@@ -173,7 +173,10 @@ impl Apps {
             (ToNode::AskWay(to), Some(sender)) => {
                 let outlook = match by_way_of_home(cx, sender, to.home) {
                     Some(home) => cx.routes.outlook(cx.now, home),
-                    None => addressing::outlook(cx, to),
+                    None => {
+                        let outlook = addressing::outlook(cx, to);
+                        outlook_past_borders(cx, to.home, outlook)
+                    }
                 };
                 self.tell(app, ToApp::Way { to, outlook });
             }
@@ -183,6 +186,7 @@ impl Apps {
             (ToNode::AskOutlook(to_home), Some(sender)) => {
                 let target = by_way_of_home(cx, sender, to_home).unwrap_or(to_home);
                 let outlook = cx.routes.outlook(cx.now, target);
+                let outlook = outlook_past_borders(cx, target, outlook);
                 self.tell(app, ToApp::Outlook { to_home, outlook });
             }
         }

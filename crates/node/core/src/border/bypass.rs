@@ -53,14 +53,15 @@ impl Doubts {
     }
 
     /// Sends a resident's receipt round such a county, once it has left the usual way. So a false trail diverts nothing.
-    /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg. So does
-    /// an origin with a text's first repair, as the second is hours away.
+    /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg, and with
+    /// its answers to her shelter. So does a shelter with mail for one who has left, and an origin
+    /// with a text's first repair, as the second is hours away.
     pub fn send_again<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
         (entry.course.target.is_abroad() && entry.trail.dead_ends[0].is_none()).then_some(())?;
         let journey = journey(cx, key, entry);
         let exit = match entry.role {
             Role::OwnReceipt => self.way_round(cx, journey)?,
-            _ if is_first_repair_of_text(entry) || is_sent_on_to_evacuee(cx, entry) => {
+            _ if is_first_repair_of_text(entry) || is_from_keeper(cx, entry) || is_sent_back(cx, entry) => {
                 way_round_by_lot(cx, journey)?
             }
             _ => return None,
@@ -84,7 +85,14 @@ fn is_first_repair_of_text(entry: &Entry) -> bool {
         && entry.lane != Lane::Bulk
 }
 
-fn is_sent_on_to_evacuee<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
-    (entry.course.stage, entry.standing()) == (Stage::Forwarded, Standing::Repair)
+fn is_from_keeper<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
+    let is_answer = entry.role == Role::Note && !entry.trail.is_imported();
+    (is_answer || (entry.course.stage, entry.standing()) == (Stage::Forwarded, Standing::Repair))
         && cx.routes.keeper(cx.now, entry.to.home) == Some(cx.me)
+}
+
+fn is_sent_back<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    let has_been_here = |id| cx.directory.get(id).is_some_and(|known| known.since.is_some());
+    (entry.role, entry.course.target) == (Role::Transit, entry.to.home)
+        && cx.directory.claimants(entry.to).any(|it| it.at != cx.me && has_been_here(it.id))
 }

@@ -4,8 +4,10 @@
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
 //! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Mail that waits for
 //! `windows` also tries the ways that are open. Repairs `bypass` the counties that may have dropped them, and rolls' `repeats` are thinned.
+//! Senders are told of `impasses`.
 
 mod bypass;
+mod impasses;
 mod repeats;
 mod shares;
 mod surplus;
@@ -23,10 +25,11 @@ use serde::{Deserialize, Serialize};
 use crate::custody::{Custody, Place};
 use crate::whereabouts;
 pub use bypass::{Doubts, bypass, way_round_by_lot};
+pub use impasses::{Impasse, Impasses, outlook_past_borders};
 pub use repeats::Repeats;
 pub use shares::{NOTE_BYTE, Shares};
 pub use surplus::Surplus;
-pub use ways::{Ways, by_way_of_home, send_spare_abroad, turn_to_heir};
+pub use ways::{Ways, by_way_of_home, send_spare_abroad, try_other_parts, turn_to_heir};
 
 /// What one node knows of a border.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +81,9 @@ impl Border {
             route.target = envelope.to.home;
         }
         !graph.is_guest(envelope.to.home)
-            && (envelope.kind != Kind::Note || whereabouts::crosses_borders(&envelope.sealed))
+            && (envelope.kind != Kind::Note
+                || whereabouts::crosses_borders(&envelope.sealed)
+                || Impasse::decode(&envelope.sealed).is_some_and(|it| it.neighbour == self.theirs))
     }
 }
 

@@ -10,11 +10,11 @@ use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
+use super::impasses::tell_of_impasse;
 use super::windows::Windows;
 use crate::context::Context;
 use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage};
 use crate::transit::journey;
-use crate::whereabouts::abroad::full_name;
 use crate::whereabouts::crosses_borders;
 
 /// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
@@ -48,6 +48,7 @@ impl Ways {
             let Some((guest, trail)) = cx.routes.way_back(cx.now, journey, entry.trail) else {
                 return Ok(journey);
             };
+            tell_of_impasse(cx, journey.target);
             cx.custody.set_trail(key, trail);
             return Ok(Journey { target: guest, ..journey });
         };
@@ -171,23 +172,31 @@ fn senders_home<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, course: C
 /// For a bundle that goes to an heir, as this target has no route.
 pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
     if target.is_abroad() {
-        // This county may be in parts, of which another has the border with the home's.
-        let mut heirs = cx.routes.graph().plan().region.heirs_abroad(entry.to.home);
-        heirs.retain(|heir| !heir.is_abroad() && !is_dead_end(cx, entry));
-        for heir in heirs {
-            let name = full_name(cx, heir);
-            let doors = cx.routes.doors_to(cx.now, heir);
-            if (doors.contains(&name) || cx.routes.name_in_other_part(cx.now, heir).is_some())
-                && cx.routes.outlook(cx.now, name) == Outlook::Fast
-            {
-                send_spare_abroad(cx, key, entry, Course::to(name, Stage::Open));
-            }
-        }
         // They were dead ends for another target. The count of borders runs on, as two counties may disagree.
         (entry.trail.dead_ends, entry.trail.nearest) = Default::default();
         cx.custody.set_trail(key, entry.trail);
     } else {
         send_round(cx, key, entry, target);
+    }
+}
+
+/// For a target abroad that has no route. This county may be in parts, of which another has the border that leads there, or
+/// an heir of the home. So each such node that links may reach is sent a spare, once.
+pub fn try_other_parts<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
+    if !target.is_abroad() || is_dead_end(cx, entry) || entry.marks.has_detoured() {
+        return;
+    }
+    let heirs = cx.routes.graph().plan().region.heirs_abroad(entry.to.home);
+    let mut doors = BTreeSet::from_iter(cx.routes.doors_towards(cx.now, target));
+    doors.extend(
+        heirs.into_iter().filter(|it| !it.is_abroad()).filter_map(|it| cx.routes.name_as_door(cx.now, it)),
+    );
+    doors.retain(|&door| cx.routes.outlook(cx.now, door) == Outlook::Fast);
+    for door in doors {
+        if send_spare_abroad(cx, key, entry, Course::to(door, Stage::Open)).is_some() {
+            entry.marks = entry.marks.with_detoured(true);
+            cx.custody.index.update(key, |held| held.marks = held.marks.with_detoured(true));
+        }
     }
 }
 

@@ -419,6 +419,15 @@ impl<D: Disk> Custody<D> {
                 && is_under(totals.map(|it| it.0), MAX_BUNDLES)
     }
 
+    /// Whether a text would leave the last part of the reserve, which is only for what leaves again at once.
+    pub fn leaves_room_to_pass(&self, text: &Bundle) -> bool {
+        let (bytes, trail) = (text.envelope.sealed.len() as u64, text.route.trail);
+        self.is_under(Claim::Relief, bytes)
+            && (!trail.is_imported()
+                || trail.brought_by.is_some_and(|county| self.is_modest(county, bytes))
+                || self.has_room_for_imports(Claim::Relief, bytes, false))
+    }
+
     /// Whether a neighbour has so little here that another's flood must not shut it out.
     pub(super) fn is_modest(&self, neighbour: NonZeroU8, more_bytes: u64) -> bool {
         let Destinations { by_neighbour, imports, .. } = &self.destinations;

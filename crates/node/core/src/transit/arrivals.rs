@@ -125,7 +125,14 @@ impl Transit {
                 false => self.has_file_ahead(cx, journey),
             };
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
-            let taken = if is_backed_up { None } else { cx.take_in(bundle.clone()) };
+            let would_stay = bundle.envelope.kind == Kind::Normal
+                && !cx.custody.leaves_room_to_pass(&bundle)
+                && self.refusals.is_full_towards(target);
+            let taken = match (is_backed_up, would_stay) {
+                (true, _) => None,
+                (_, true) => cx.custody.take_in(now, bundle.clone(), || false),
+                _ => cx.take_in(bundle.clone()),
+            };
             let Some(key) = taken else {
                 if target == cx.me && apps.close_preview(cx, &bundle) {
                     cx.tally.count("taken_unstored");

@@ -32,6 +32,8 @@ const GENEROUS_BYTES: usize = 12;
 
 /// A text that waits is listed twice before neighbours would forget it, as one manifest may be lost.
 const LISTING_GAPS: [Duration; 2] = [Duration::from_secs(150), Duration::from_secs(400)];
+/// The same after a start, once neighbours have had word of that, and before they give up on its texts.
+const FIRST_LISTINGS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(40)];
 /// The longest that they are left to believe in a text which has gone.
 const STALE_AFTER: Duration = Duration::from_secs(300);
 /// A manifest waits this long for a frame to ride on.
@@ -101,6 +103,7 @@ fn filter_bytes(texts: usize) -> usize {
 pub struct Manifests {
     accounts: BTreeMap<PortId, Account>,
     next_review: Option<Instant>,
+    has_begun: bool,
     /// Moves whenever [`Manifests::overdue`] may have.
     pub revision: u64,
 }
@@ -115,6 +118,8 @@ struct Account {
     /// While one is to be sent.
     wanted_since: Option<Instant>,
     is_overdue: bool,
+    /// When those that follow a start are due.
+    owed_at: Vec<Instant>,
     sent_at: Option<Instant>,
     /// Where the next begins, if the last had no room for all.
     next_part: u8,
@@ -142,6 +147,20 @@ impl Manifests {
         self.next_review.get_or_insert(now + REVIEW_EVERY);
     }
 
+    /// Lists what the disk has kept, on each port, as its bringers are forgotten. If they hear nothing, they take it for lost.
+    fn take_up<D>(&mut self, cx: &Context<D>) {
+        let (graph, index) = (cx.routes.graph(), &cx.custody.index);
+        for &port in graph.ports_of(cx.me).iter().filter(|&&port| graph.is_metered(port)) {
+            let held = (0..index.end() as u32).filter_map(|key| Some((Key(key), index.get(Key(key))?)));
+            for (key, entry) in held.filter(|(_, it)| !it.is_own() && is_shadowed(graph, cx.me, it)) {
+                self.note_arrival(cx.now, (port, cx.me), key, entry.fingerprint);
+            }
+        }
+        for account in self.accounts.values_mut() {
+            account.owed_at = FIRST_LISTINGS.map(|wait| cx.now + wait).into();
+        }
+    }
+
     /// `find` gives a new plan's hop for an old port and neighbour.
     pub fn renumbered(self, find: impl Fn(PortId, NodeId) -> Option<Hop>) -> Self {
         let mut accounts = BTreeMap::<_, Account>::new();
@@ -165,6 +184,9 @@ impl Manifests {
     }
 
     pub fn review<D>(&mut self, cx: &Context<D>) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.take_up(cx);
+        }
         if self.next_review.take_if(|due| *due <= cx.now).is_none() {
             return;
         }
@@ -173,6 +195,7 @@ impl Manifests {
             account.review(cx, thrift(cx.routes.graph(), port));
             self.revision += u64::from(account.is_overdue != was_overdue);
             if !account.held.is_empty()
+                || account.owed_at.iter().any(|&at| cx.now < at)
                 || account.wanted_since.or(account.stale_since).is_some() && !account.is_overdue
             {
                 self.next_review = Some(cx.now + REVIEW_EVERY);
@@ -211,9 +234,10 @@ impl Account {
             || self.held.iter().any(|held| {
                 LISTING_GAPS.get(usize::from(held.listings)).is_some_and(|&gap| now - held.since >= gap)
             });
-        let is_wanted = is_paid_for || is_due && self.sent_at.is_none_or(|at| now - at >= thrift);
+        let is_owed = self.owed_at.iter().any(|&at| at <= now);
+        let is_wanted = is_owed || is_paid_for || is_due && self.sent_at.is_none_or(|at| now - at >= thrift);
         self.wanted_since = self.wanted_since.or(is_wanted.then_some(now));
-        self.is_overdue = self.wanted_since.is_some_and(|since| now - since >= LINGER);
+        self.is_overdue = is_owed || self.wanted_since.is_some_and(|since| now - since >= LINGER);
     }
 
     fn compose(&mut self, now: Instant, room_bytes: usize) -> Option<Bytes> {
@@ -236,6 +260,7 @@ impl Account {
         (self.next_part, self.sent_at) = (last.wrapping_add(1), Some(now));
         if last == u8::MAX {
             (self.passed, self.stale_since, self.wanted_since, self.is_overdue) = (0, None, None, false);
+            self.owed_at.retain(|&at| now < at);
         }
         Some([&[TOPIC, self.salt, first, last], &filter[..]].concat().into())
     }

@@ -45,6 +45,7 @@ use refusals::Refusals;
 use shadows::Shadows;
 use standoffs::Standoffs;
 pub use stuck::Stuck;
+use stuck::Unmarked;
 
 /// A second copy on the air buys seconds. A bundle that is older than this is short of duty, which copies only spend.
 const HEDGING_AGE: Duration = Duration::from_secs(60);
@@ -77,6 +78,7 @@ pub struct Transit {
     shadows: Shadows,
     manifests: Manifests,
     hurry: Hurry,
+    unmarked: Unmarked,
     ways: Ways,
     shares: Shares,
     surplus: Surplus,
@@ -96,7 +98,8 @@ impl Transit {
                 radios.filter_map(|(carrier, segment)| new.hop(me, carrier, Contact { segment, peer }));
             hops.min_by_key(|hop| new.segment(hop.from).name != old.segment(port).name)
         };
-        let Self { shadows, manifests, .. } = std::mem::take(self);
+        let Self { shadows, manifests, unmarked, .. } = std::mem::take(self);
+        self.unmarked = unmarked;
         (self.shadows, self.manifests) = (shadows.renumbered(old, find), manifests.renumbered(find));
     }
 
@@ -112,6 +115,7 @@ impl Transit {
         if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
             self.recall(cx);
             self.ways.review(cx);
+            self.unmarked.review(cx);
             if !std::mem::replace(&mut self.was_cut_off, cx.routes.is_cut_off()) && self.was_cut_off {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
@@ -161,6 +165,7 @@ impl Transit {
         self.passed.shrink(now);
         self.ways.shrink(now, custody);
         self.standoffs.shrink(now);
+        self.unmarked.shrink(custody);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
         self.places.shrink_to(2 * self.places.len());
@@ -207,7 +212,9 @@ impl Transit {
                 cx.routes.handle_contact(cx.now, Hop { from: port, to: port }, state);
             }
             Event::Started(contact) => {
-                _ = hop_of(contact).inspect(|&hop| cx.routes.handle_start(cx.now, hop))
+                let Some(hop) = hop_of(contact) else { return };
+                self.shadows.note_start(cx.now, hop);
+                cx.routes.handle_start(cx.now, hop);
             }
             Event::Hearsay { .. } => {}
             Event::News { from, bytes } => {

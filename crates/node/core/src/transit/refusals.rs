@@ -23,10 +23,16 @@ const LONGEST_BY_LINK: Duration = Duration::from_secs(15);
 const LONGEST_FOR_EMERGENCIES: Duration = Duration::from_secs(120);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(1800);
 
+/// An entry's age is low by up to this.
+const AGE_ERROR: Duration = Duration::from_secs(2);
+
 /// A lane's tries take at most one part in so many of a hop.
 const SHARE: u32 = 6;
 /// A try lets mail pass that was sent up to this much later.
 pub const YIELDS_FOR: Duration = Duration::from_secs(3600);
+
+/// So many may be refused only as each has used up its own share.
+const FEW_MAILBOXES: usize = 3;
 
 /// A mailbox and its target. Each lane has its own claim on room, and so has an emergency in any. Repairs are
 /// kept apart, as a neighbour with no room still takes a second copy of what it holds. So are notes, which take no
@@ -45,6 +51,7 @@ pub struct Refusals {
 
 struct Refusal {
     since: Instant,
+    last_at: Instant,
     /// How long a try may go unanswered before another goes.
     patience: Duration,
     next_try: Instant,
@@ -54,8 +61,8 @@ struct Refusal {
     next_round: Instant,
     /// The bundle whose turn it is. It may go again if it comes back untried.
     trying: Option<Key>,
-    /// The hop on which the next try has its place already.
-    booking: Option<Hop>,
+    /// The hop on which the next try has its place already, and from when.
+    booking: Option<(Hop, Instant)>,
     under_way: Option<Try>,
 }
 
@@ -81,7 +88,8 @@ impl Refusals {
         if let Some(cheap) = self.refused.get(&destination).and_then(|it| it.under_way).filter(was_cheap) {
             self.pass_turn_on(cheap, entry.lane, 1);
         }
-        let since = self.refused.get(&destination).map_or(now, |refusal| refusal.since);
+        let (since, booking) =
+            self.refused.get(&destination).map_or((now, None), |it| (it.since, it.booking));
         let [gap, patience] =
             [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
@@ -89,12 +97,13 @@ impl Refusals {
             destination,
             Refusal {
                 since,
+                last_at: now,
                 patience,
                 next_try,
                 last: (key, entry.fingerprint),
                 next_round,
                 trying: None,
-                booking: None,
+                booking,
                 under_way: None,
             },
         );
@@ -104,32 +113,48 @@ impl Refusals {
         self.refused.contains_key(&destination(entry))
     }
 
+    /// Whether the way to a node is short of room for texts, and not just for those of a few mailboxes.
+    pub fn is_full_towards(&self, target: NodeId) -> bool {
+        let mut texts = self.refused.keys().filter(|it| it.1 == target && !it.2.is_urgent());
+        texts.nth(FEW_MAILBOXES).is_some()
+    }
+
     /// How long its destination's mail has been refused.
     pub fn age(&self, now: Instant, entry: &Entry) -> Duration {
         self.refused.get(&destination(entry)).map_or(Duration::ZERO, |refusal| now - refusal.since)
     }
 
     /// Lets a bundle try for the rest, on a hop that it needs so long to cross, or else says how long it must wait.
-    pub fn take_turn(
+    pub fn take_turn<D>(
         &mut self,
-        now: Instant,
+        cx: &Context<D>,
         key: Key,
         entry: &Entry,
         (hop, crossing): (Hop, Duration),
     ) -> Result<(), Duration> {
         let Some(refusal) = self.refused.get_mut(&destination(entry)) else { return Ok(()) };
+        let now = cx.now;
+        // The long waits only save the air.
+        if refusal.patience > LONGEST_BY_LINK && !cx.routes.graph().is_metered(hop.from) {
+            (refusal.patience, refusal.next_try, refusal.next_round) = (LONGEST_BY_LINK, now, now);
+        }
         // A newcomer that has the last one's key has not had its turn.
         let is_later = key >= refusal.last.0 && (key, entry.fingerprint) != refusal.last;
         let turn = if is_later { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
         if now < turn && refusal.trying != Some(key) {
             return Err((turn - now).max(SHORTEST_REST));
         }
-        if refusal.trying != Some(key) && refusal.booking.take() != Some(hop) {
-            let booked = self.booked.entry((hop, entry.lane)).or_insert(now);
-            let start = now.max(*booked);
-            *booked = start + crossing * SHARE;
+        // What was written after the last refusal has yet to cross once, like any other mail.
+        let is_untried = entry.age(cx.custody.clock.second(now)) + AGE_ERROR < now - refusal.last_at;
+        if refusal.trying != Some(key) && !is_untried {
+            let (_, start) = refusal.booking.take().filter(|it| it.0 == hop).unwrap_or_else(|| {
+                let booked = self.booked.entry((hop, entry.lane)).or_insert(now);
+                let start = now.max(*booked);
+                *booked = start + crossing * SHARE;
+                (hop, start)
+            });
             if start - now >= SHORTEST_REST {
-                (refusal.next_try, refusal.booking) = (start, Some(hop));
+                refusal.booking = Some((hop, start));
                 return Err(start - now);
             }
         }
@@ -172,13 +197,12 @@ impl Refusals {
             *booked = since + (*booked - since).saturating_sub(crossing * SHARE);
         }
         for _ in 0..count {
-            let waiting = self.refused.iter_mut().filter(|((.., its_lane, _), refusal)| {
-                *its_lane == lane && refusal.booking == Some(hop) && refusal.next_try > Instant::ZERO
+            let waiting = self.refused.iter_mut().filter_map(|(&(mailbox, _, its_lane, _), refusal)| {
+                let (its_hop, start) = refusal.booking.as_mut()?;
+                ((its_lane, *its_hop) == (lane, hop) && *start > Instant::ZERO).then_some((mailbox, start))
             });
-            let Some((&(mailbox, ..), refusal)) = waiting.min_by_key(|(_, refusal)| refusal.next_try) else {
-                return;
-            };
-            refusal.next_try = Instant::ZERO;
+            let Some((mailbox, start)) = waiting.min_by_key(|(_, start)| **start) else { return };
+            *start = Instant::ZERO;
             self.hastened.push(mailbox);
         }
     }
@@ -187,6 +211,7 @@ impl Refusals {
     pub fn shrink(&mut self, now: Instant) {
         self.refused.retain(|_, refusal| {
             now < refusal.next_try.max(refusal.next_round) + refusal.patience
+                || refusal.booking.is_some_and(|(_, start)| now < start + refusal.patience)
                 || refusal.under_way.is_some_and(|it| now < it.since + YIELDS_FOR + it.crossing)
         });
         self.booked.retain(|_, until| now < *until);

@@ -59,6 +59,8 @@ struct Neighbour {
     is_down: bool,
     /// Since when it has been down, or had no route at all.
     silent_since: Option<Instant>,
+    /// When it started again with texts waiting there, until a manifest shows that it still has its disk.
+    started_at: Option<Instant>,
 }
 
 struct Shadow {
@@ -119,6 +121,7 @@ impl Shadows {
             next_probe: now,
             is_down: false,
             silent_since: None,
+            started_at: None,
         };
         self.neighbours.entry(way).or_insert_with(new).shadows.push(shadow);
         self.next_review.get_or_insert(now + REVIEW_EVERY);
@@ -151,8 +154,16 @@ impl Shadows {
         }
     }
 
+    pub fn note_start(&mut self, now: Instant, hop: Hop) {
+        let neighbour = self.neighbours.get_mut(&Way::Handed(hop));
+        if let Some(neighbour) = neighbour.filter(|it| it.shadows.iter().any(|shadow| shadow.is_listed)) {
+            neighbour.started_at = Some(now);
+        }
+    }
+
     pub fn hear(&mut self, now: Instant, hop: Hop, manifest: &Manifest) {
         let Some(neighbour) = self.neighbours.get_mut(&Way::Handed(hop)) else { return };
+        neighbour.started_at = None;
         neighbour.shadows.retain_mut(|shadow| {
             let may_hold = manifest.may_hold(shadow.text);
             shadow.is_listed |= may_hold == Some(true);
@@ -190,7 +201,11 @@ impl Shadows {
             let is_passing = |shadow: &Shadow| shadow.is_listed && shadow.bundle.route.target != node;
             // A modem with little duty may be silent for want of it.
             let thrift = hop.map_or(Duration::ZERO, |hop| thrift(cx.routes.graph(), hop.from));
-            if it.silent_since.is_some_and(|since| now - since >= SILENCE.max(thrift / 2)) {
+            let patience = SILENCE.max(thrift / 2);
+            if let Some(start) = it.started_at.filter(|&start| now - start >= patience) {
+                it.shadows.retain(|shadow| shadow.handed_at >= start || !send_on(cx, shadow));
+            }
+            if it.silent_since.is_some_and(|since| now - since >= patience) {
                 it.shadows.retain(|shadow| !send_on(cx, shadow));
             } else if !is_silent
                 && it.next_probe.max(it.heard_at + thrift.max(first_probe)) <= now

@@ -2,16 +2,22 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Lane, Mailbox, Standing};
+use harbor_bundle::app::Outlook;
+use harbor_bundle::{Call, Instant, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Hop, Journey};
 use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Transit;
 use crate::apps::is_spare;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Role, Stage};
+use crate::custody::{Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::whereabouts::addressing;
+
+/// Radios find a dead node only when mail tries it, and word of that is back within this.
+const NEWS_BY_AIR: Duration = Duration::from_secs(300);
 
 /// The oldest of the emergencies that are late and have yet to leave.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,22 +48,74 @@ impl Stuck {
     }
 }
 
+/// This node's own emergencies that set out in a later lane, as they were demoted or handed in again. Other nodes can't tell
+/// those from the repairs of one that has arrived, so their origin lists them until they have had a way for long enough.
+#[derive(Default)]
+pub struct Unmarked(FxHashMap<(Key, Fingerprint), Option<Arrival>>);
+
+/// By when a bundle will have arrived, or its way be known to be cut.
+#[derive(Clone, Copy)]
+struct Arrival {
+    due: Instant,
+    is_fast: bool,
+}
+
+impl Unmarked {
+    /// For a bundle that is about to be routed.
+    pub fn note<D>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        if entry.is_first_emergency() && entry.lane != Lane::Emergency {
+            self.0.entry((key, entry.fingerprint)).or_insert_with(|| arrival(cx, entry));
+        }
+    }
+
+    /// After a change of routes.
+    pub fn review<D>(&mut self, cx: &mut Context<D>) {
+        self.0.retain(|&(key, whose), due| {
+            let entry = cx.custody.index.get(key).filter(|it| it.fingerprint == whose);
+            let entry = entry.filter(|_| due.is_none_or(|it| cx.now < it.due));
+            let Some(entry) = entry else { return false };
+            *due = arrival(cx, &entry).map(|new| due.filter(|old| old.is_fast == new.is_fast).unwrap_or(new));
+            true
+        });
+    }
+
+    pub fn shrink<D>(&mut self, custody: &Custody<D>) {
+        self.0.retain(|&(key, whose), _| custody.index.get(key).is_some_and(|it| it.fingerprint == whose));
+    }
+
+    fn has_had_no_way(&self, key: Key, entry: &Entry) -> bool {
+        self.0.get(&(key, entry.fingerprint)).is_some_and(Option::is_none)
+    }
+}
+
+/// For a bundle that sets out now. `None` if it has no way.
+fn arrival<D>(cx: &mut Context<D>, entry: &Entry) -> Option<Arrival> {
+    match addressing::outlook(cx, entry.to) {
+        Outlook::NoPath => None,
+        Outlook::Fast => Some(Arrival { due: cx.now + Stuck::LATE, is_fast: true }),
+        Outlook::Slow { wait, .. } => Some(Arrival { due: cx.now + NEWS_BY_AIR + wait, is_fast: false }),
+    }
+}
+
 impl Transit {
     pub fn stuck<D: Disk>(&self, cx: &mut Context<D>) -> Option<Stuck> {
-        if cx.custody.index.census().first_emergencies == 0 {
+        if cx.custody.index.census().first_emergencies == 0 && self.unmarked.0.is_empty() {
             return None;
         }
         let second = cx.custody.clock.second(cx.now);
-        let is_late = |entry: &Entry| {
-            entry.is_first_emergency() && entry.role != Role::Note && entry.age(second) >= Stuck::LATE
+        let is_late = |(key, entry): &(Key, Entry)| {
+            (entry.is_first_emergency() || self.unmarked.has_had_no_way(*key, entry))
+                && entry.role != Role::Note
+                && entry.age(second) >= Stuck::LATE
         };
         let keys = (0..cx.custody.index.end() as u32).map(Key);
-        let (late, mut count) = (
-            Vec::from_iter(keys.filter_map(|key| Some((key, cx.custody.index.get(key).filter(is_late)?)))),
-            0,
-        );
+        let held = keys.filter_map(|key| Some((key, cx.custody.index.get(key)?)));
+        let (late, mut count) = (Vec::from_iter(held.filter(is_late)), 0);
         let stuck = late.into_iter().filter_map(|(key, entry)| {
-            let target = awaited_node(cx, key, &entry)?;
+            // A call goes on to another desk.
+            let is_cut_off = self.unmarked.has_had_no_way(key, &entry) && !is_call(cx, key, entry.to);
+            let target = awaited_node(cx, key, &entry).filter(|_| entry.is_first_emergency());
+            let target = target.or(addressing::far_end(cx, entry.to, entry.to.home).filter(|_| is_cut_off))?;
             // Outside the emergencies' lane it yields to others, so a wait on an open way is no fault.
             let is_stuck =
                 entry.lane == Lane::Emergency || self.hindrance(cx, &entry, target).0 != Hindrance::Silence;
@@ -109,9 +167,12 @@ fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option
         Place::Mailbox | Place::Visiting(_) if is_spare(entry) || is_call(cx, key, entry.to) => None,
         // It is held for one who has moved, while there is no way to them.
         Place::Mailbox | Place::Visiting(_) => {
-            let places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
-            let are_cut_off = places.iter().all(|&at| !cx.routes.has_route(cx.now, at));
-            places.first().copied().filter(|_| are_cut_off)
+            let offers = cx.custody.offers();
+            let (served, owed): (Vec<_>, Vec<_>) =
+                cx.directory.claimants(entry.to).partition(|it| offers.has_served(key, it.id));
+            let is_taken =
+                offers.round(key).is_some_and(|it| it.placed) && served.iter().all(|it| it.at == cx.me);
+            owed.into_iter().map(|it| it.at).find(|&at| !is_taken && !cx.routes.has_route(cx.now, at))
         }
         Place::Queued | Place::Kept(_) => None,
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use super::repair::{self, Repair};
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Custody, Entry, Place, Role, Second, Sender};
+use crate::custody::{Course, Custody, Entry, Place, Role, Second, Sender, Stage};
 use crate::post::Letter;
 use crate::transit::journey;
 use crate::whereabouts::releases::{Release, Trails};
@@ -171,6 +171,9 @@ impl Sweep {
         cx.custody.review_at(entry.expires);
         let has_news = round.mailboxes.contains(&entry.to);
         let is_waiting = matches!(entry.place, Place::Parked(_) | Place::Leaving(_));
+        if is_waiting && round.has_new_routes && detours::can_go_home(cx, entry) {
+            return cx.custody.redirect(cx.now, key, Course::to(entry.to.home, Stage::Open));
+        }
         if has_news
             && round.arrivals.contains(&entry.to)
             && (is_waiting || entry.is_own() && matches!(entry.place, Place::Kept(_)))

@@ -66,6 +66,14 @@ pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>>
     postcard::to_extend(&roll, vec![ROLL_V1]).ok()
 }
 
+/// Only notes that were for the keeper get one.
+fn reply<D: Disk>(cx: &mut Context<D>, asked: Mailbox, shelter: NodeId, reply: &Reply) {
+    if asked.hint == 0 && shelter.is_abroad() && *reply != Reply::default() {
+        let sealed = postcard::to_extend(reply, vec![REPLY_V1]).expect("a reply always encodes");
+        post(cx, bundle(Mailbox { hint: 1, ..asked }, shelter, sealed));
+    }
+}
+
 impl Whereabouts {
     /// Whether it is worth keeping for the home. `None` if it is malformed.
     pub(super) fn open_from_abroad<D: Disk>(
@@ -76,9 +84,9 @@ impl Whereabouts {
         let ((&form, body), home) = (envelope.sealed.split_first()?, envelope.to.home);
         let is_crowded = form & CROWDED != 0;
         match form & !CROWDED {
-            PROOFS_V1 => {
-                self.take_proofs(cx, home, postcard::from_bytes(body).ok()?, is_crowded).and(Some(true))
-            }
+            PROOFS_V1 => self
+                .take_proofs(cx, envelope.to, postcard::from_bytes(body).ok()?, is_crowded)
+                .and(Some(true)),
             ROLL_V1 => self.take_roll(cx, envelope.to, postcard::from_bytes(body).ok()?, is_crowded),
             REPLY_V1 => self.take_reply(cx, home, postcard::from_bytes(body).ok()?).and(Some(false)),
             _ => None,
@@ -89,7 +97,7 @@ impl Whereabouts {
     fn take_roll<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
-        Mailbox { home, hint }: Mailbox,
+        to @ Mailbox { home, .. }: Mailbox,
         ((at, notes), tags): Roll,
         is_crowded: bool,
     ) -> Option<bool> {
@@ -109,10 +117,7 @@ impl Whereabouts {
                 Some(_) => {}
             }
         }
-        if hint == 0 && wanted.len() + gone.len() > 0 {
-            let reply = postcard::to_extend(&(wanted, gone), vec![REPLY_V1]).ok()?;
-            post(cx, bundle(Mailbox { home, hint: 1 }, at, reply));
-        }
+        reply(cx, to, at, &(wanted, gone));
         let covered =
             Vec::from_iter(newcomers.iter().copied().filter(|&id| cx.directory.coverage.covers(id)));
         if let Some(batch) = batches::encode(at, cx.directory, &covered) {
@@ -127,7 +132,7 @@ impl Whereabouts {
     fn take_proofs<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
-        home: NodeId,
+        to @ Mailbox { home, .. }: Mailbox,
         (place, notes): Proofs,
         is_crowded: bool,
     ) -> Option<()> {
@@ -137,7 +142,7 @@ impl Whereabouts {
         let names_counties = full_home.county() != place.county();
         let [signed_home, signed_at] = [full_home, place]
             .map(|node| if names_counties { node } else { NodeId::numbered(node.number()) });
-        let mut newcomers = Vec::new();
+        let (mut newcomers, mut gone) = (Vec::new(), Vec::new());
         for (key, stamp_ms, signature) in notes {
             let (id, signed) =
                 (Sender::of(&key), Signed { key, home: signed_home, at: signed_at, stamp_ms, signature });
@@ -152,7 +157,11 @@ impl Whereabouts {
                     signed.is_authentic() && self.learn(cx, id, home, Note { at, stamp_ms, signed: None })
                 };
             newcomers.extend(is_news.then_some(id));
+            let latest =
+                cx.directory.get(id).filter(|known| known.home == home).and_then(|it| it.note.as_ref());
+            gone.extend(latest.filter(|it| it.stamp_ms > stamp_ms && it.at != at).map(|_| (id.0, stamp_ms)));
         }
+        reply(cx, to, at, &(Vec::new(), gone));
         if is_crowded && !newcomers.is_empty() {
             crowds::note(cx, home, at, newcomers.into_iter());
         }

@@ -9,6 +9,7 @@ use harbor_store::{Disk, Key};
 
 use super::directory::Resident;
 use super::{Directory, Note, WORD_LIFE, Whereabouts, abroad, crowds, gossip};
+use crate::border::Impasse;
 use crate::context::Context;
 use crate::custody::{Course, Sender, Stage};
 use crate::mirror::ties::VOUCH_V1;
@@ -36,7 +37,7 @@ fn is_batch(sealed: &[u8]) -> bool {
 }
 
 /// False if there is no room for it.
-pub(super) fn post<D: Disk>(cx: &mut Context<D>, batch: Bundle) -> bool {
+pub fn post<D: Disk>(cx: &mut Context<D>, batch: Bundle) -> bool {
     cx.custody.take_in(cx.now, batch, || true).inspect(|_| cx.tally.count("note_batches")).is_some()
 }
 
@@ -45,7 +46,7 @@ pub(super) fn pass_on<D: Disk>(cx: &mut Context<D>, batch: &Envelope, node: Node
     post(cx, bundle(Mailbox { hint: 1, ..batch.to }, node, batch.sealed.to_vec()));
 }
 
-pub(super) fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
+pub fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
     let envelope =
         Envelope { to, kind: Kind::Note, lifetime: Lifetime::at_least(WORD_LIFE), sealed: sealed.into() };
     Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO }
@@ -141,6 +142,9 @@ impl Whereabouts {
                 cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
+            _ if let Some(impasse) = Impasse::decode(&envelope.sealed) => {
+                self.hear_impasse(cx, impasse, true)
+            }
             _ if let Some(has_news) = self.open_from_abroad(cx, envelope) => is_worth_keeping = has_news,
             _ => cx.tally.drop("malformed_note"),
         }

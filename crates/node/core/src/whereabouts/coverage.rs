@@ -11,13 +11,14 @@ const MOST_NOTES: u32 = 8192;
 
 pub struct Coverage {
     breadth: u16,
+    notes: u32,
     /// By a key's first byte: the number of notes here, and the digest of the signed ones.
     sums: Vec<(u32, u128)>,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { breadth: FULL_BREADTH, sums: Vec::new() }
+        Self { breadth: FULL_BREADTH, notes: 0, sums: Vec::new() }
     }
 }
 
@@ -44,6 +45,7 @@ impl Coverage {
     /// Counts a note that has come (1) or gone (-1), by its digest.
     pub(super) fn count(&mut self, id: Sender, note: Option<u128>, change: i32) {
         let Some(note) = note else { return };
+        self.notes = self.notes.saturating_add_signed(change);
         self.sums.resize(FULL_BREADTH.into(), (0, 0));
         let (count, digest) = &mut self.sums[usize::from(id.0[0])];
         (*count, *digest) = (count.saturating_add_signed(change), *digest ^ note);
@@ -53,6 +55,15 @@ impl Coverage {
     pub(super) fn narrower(&self) -> Option<u8> {
         let notes: u32 = self.sums.iter().take(self.breadth.into()).map(|(count, _)| count).sum();
         (notes > MOST_NOTES).then_some((self.breadth * 3 / 4) as u8)
+    }
+
+    /// Whether this node knows of so many moves that the region probably has too many for gossip.
+    pub(super) fn has_many(&self) -> bool {
+        self.notes > MOST_NOTES / 4
+    }
+
+    pub(super) fn widen(&mut self) {
+        self.breadth = FULL_BREADTH;
     }
 
     /// False if it is that narrow already.

@@ -63,6 +63,17 @@ pub fn take_back<D>(cx: &mut Context<D>, entry: &Entry, course: Course) -> Cours
     if is_for_keeper { Course::to(keeper, Stage::Open) } else { course }
 }
 
+/// Whether it still waits to leave for an heir, although links lead to its home again.
+pub fn can_go_home<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
+    let (home, Course { target, stage }) = (entry.to.home, entry.course);
+    stage == Stage::Open
+        && target != home
+        && !target.is_abroad()
+        && entry.role != Role::Note
+        && cx.routes.reaches_lastingly(home)
+        && !is_barred(cx, entry, home)
+}
+
 /// Whether it is on its way to a node that IP doesn't reach, although someone who may own it is attached here.
 pub fn passes_claimant<D>(cx: &Context<D>, entry: &Entry) -> bool {
     entry.role == Role::Transit
@@ -193,6 +204,24 @@ pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Op
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
     }
     Some(())
+}
+
+/// Whether it is bound for a node of this county where someone from another, who may own it, is staying.
+pub fn is_for_visitor<D>(cx: &Context<D>, entry: &Entry, target: NodeId) -> bool {
+    entry.to.home.is_abroad()
+        && entry.role == Role::Transit
+        && !target.is_abroad()
+        && cx.directory.claimants(entry.to).any(|it| it.at == target)
+}
+
+/// For such a bundle, which goes back abroad as her shelter has no route. A spare stays, where a stick can find it.
+pub fn keep_for_visitor<D: Disk>(cx: &mut Context<D>, key: Key, shelter: NodeId) -> Option<Key> {
+    let mut bundle = cx.custody.peek(cx.now, key)?;
+    // It may be an earlier spare that a repair has merged with.
+    if cx.custody.index.get(key)?.lane == Lane::Emergency {
+        bundle.route.standing = Standing::Fresh;
+    }
+    cx.take_in(spare(&bundle, shelter))
 }
 
 /// False if there is no room for it.

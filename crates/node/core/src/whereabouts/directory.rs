@@ -14,6 +14,7 @@ use super::coverage::Coverage;
 use super::crowds::Crowds;
 use super::{Note, WORD_LIFE};
 use crate::apps::AppId;
+use crate::border::Impasses;
 use crate::custody::Sender;
 use crate::custody::record::RESIDENT_V1;
 
@@ -37,6 +38,7 @@ pub struct Directory {
     own_records: i64,
     pub coverage: Coverage,
     pub crowds: Crowds,
+    pub impasses: Impasses,
 }
 
 pub struct Resident {
@@ -129,6 +131,7 @@ impl Directory {
             own_records: records_left / 2,
             coverage: Coverage::default(),
             crowds: Crowds::default(),
+            impasses: Impasses::default(),
         }
     }
 

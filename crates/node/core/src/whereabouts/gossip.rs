@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Whereabouts as Signed};
-use harbor_region::NodeId;
+use harbor_region::{CountyCode, NodeId};
 use harbor_routing::{Errand, PortId};
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use super::directory::PARTS;
 use super::inquiries::Inquiry;
 use super::register::Word;
 use super::releases::Release;
+use crate::border::Impasse;
 use crate::context::Context;
 use crate::custody::Sender;
 use crate::post::{self, Address, Letter};
@@ -24,6 +25,10 @@ const BATCH: usize = 64;
 const PACE: Duration = Duration::from_millis(20);
 /// A link that was backed up is looked at again after this, which is before it runs dry.
 const PAUSE: Duration = Duration::from_secs(1);
+
+const RENEW_EVERY: Duration = Duration::from_secs(600);
+const NARROW_FOR: Duration = Duration::from_secs(2400);
+const JUST_NARROWED: Duration = Duration::from_secs(60);
 
 /// The variant's number is the message's version.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +48,13 @@ pub enum Message {
     Inquiry(Address, Inquiry),
     /// Its sender has released it.
     Needless(Address, harbor_bundle::BundleId),
+    Impasse(Impasse),
+    /// A receipt has come from a county that was behind one.
+    Reached(CountyCode),
+    /// Some node still knows of so many moves that gossip must not widen.
+    StillNarrow,
+    /// None has said so for a long time.
+    Wide,
 }
 
 #[derive(Default)]
@@ -52,8 +64,8 @@ pub struct Gossip {
     /// Every neighbour that has been up.
     neighbours: BTreeMap<NodeId, Owed>,
     next_batch: Option<Instant>,
-    /// What the neighbours have been told.
-    breadth: Option<u8>,
+    /// What the neighbours have last been told, and when.
+    breadth: Option<(u8, Instant)>,
     /// The router's, when the neighbours' links were last reviewed.
     epoch: u64,
 }
@@ -112,10 +124,18 @@ impl Message {
         let (errand, is_urgent) = match self {
             Self::Post(to, letter) => (letter.errand(to.node), to.is_urgent()),
             Self::Register(..) => (Errand::Registers, false),
-            Self::Release(..) | Self::Needless(..) | Self::Inquiry(..) => (Errand::Word, false),
-            Self::Digest(_) | Self::Notes(_) | Self::Batch(..) | Self::Parts(_) | Self::Breadth(_) => {
-                (Errand::Gossip, false)
-            }
+            Self::Release(..)
+            | Self::Needless(..)
+            | Self::Inquiry(..)
+            | Self::Impasse(_)
+            | Self::Reached(_) => (Errand::Word, false),
+            Self::Digest(_)
+            | Self::Notes(_)
+            | Self::Batch(..)
+            | Self::Parts(_)
+            | Self::Breadth(_)
+            | Self::StillNarrow
+            | Self::Wide => (Errand::Gossip, false),
         };
         let message = postcard::to_allocvec(self).expect("gossip always encodes");
         cx.routes.send_control(neighbour, errand, is_urgent, &message)
@@ -130,6 +150,10 @@ pub(super) fn is_wanted<D>(cx: &Context<D>, id: Sender) -> bool {
 impl Gossip {
     pub fn spread(&mut self, note: Signed, from: Option<NodeId>) {
         self.fresh.push((note, from));
+    }
+
+    pub fn neighbours(&self) -> Vec<NodeId> {
+        self.neighbours.keys().copied().collect()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -171,11 +195,17 @@ impl Whereabouts {
             }
             Ok(Message::Batch(home, batch)) => _ = self.open_batch(cx, home, &batch, true),
             Ok(Message::Breadth(breadth)) => cx.directory.narrow(cx.custody.store_mut(), breadth),
+            // One that has just been narrowed stays so, or the two words could chase each other round a ring.
+            Ok(Message::Wide) if self.gossip.breadth.is_some_and(|(_, at)| cx.now - at < JUST_NARROWED) => {}
+            Ok(Message::Wide) => self.widen(cx),
+            Ok(Message::StillNarrow) => self.review_breadth(cx, true),
             Ok(Message::Inquiry(to, inquiry)) if to.node == cx.me => self.hear_inquiry(cx, inquiry),
             Ok(Message::Inquiry(to, inquiry)) => to.send(cx, |to| Message::Inquiry(to, inquiry)),
             Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
             Ok(Message::Needless(to, id)) => super::releases::drop_needless(cx, to, id),
+            Ok(Message::Impasse(impasse)) => self.hear_impasse(cx, impasse, false),
+            Ok(Message::Reached(county)) => self.end_impasses(cx, county),
             Ok(Message::Register(to, word)) if to.node == cx.me => self.hear_register(cx, word),
             Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
             Ok(Message::Post(to, letter)) if to.node == cx.me => post::deliver(cx, letter),
@@ -188,10 +218,25 @@ impl Whereabouts {
         self.say_to_all(cx, &Message::Batch(home, batch.to_vec()));
     }
 
+    pub(super) fn hear_impasse<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        impasse: Impasse,
+        is_at_border: bool,
+    ) {
+        if impasse.hear(cx, is_at_border) {
+            self.say_to_all(cx, &Message::Impasse(impasse));
+        }
+    }
+
+    fn end_impasses<D: Disk>(&mut self, cx: &mut Context<D>, county: CountyCode) {
+        if cx.directory.impasses.end(county) {
+            self.say_to_all(cx, &Message::Reached(county));
+        }
+    }
+
     fn say_to_all<D: Disk>(&mut self, cx: &mut Context<D>, message: &Message) {
-        Vec::from_iter(self.gossip.neighbours.keys().copied())
-            .into_iter()
-            .for_each(|neighbour| self.say(cx, neighbour, message));
+        self.gossip.neighbours().into_iter().for_each(|neighbour| self.say(cx, neighbour, message));
     }
 
     /// Notes may have been lost with a link, so its ends compare again over any other that they have.
@@ -202,15 +247,42 @@ impl Whereabouts {
         Vec::from_iter(lost).into_iter().for_each(|(neighbour, _)| self.greet(cx, neighbour));
     }
 
+    /// Gossip stays narrow only while some linked node has cause for that.
+    fn review_breadth<D: Disk>(&mut self, cx: &mut Context<D>, has_heard_cause: bool) {
+        let Some(breadth) = cx.directory.coverage.breadth() else { return };
+        let Some((_, told_at)) = self.gossip.breadth.filter(|told| told.0 == breadth) else {
+            self.gossip.breadth = Some((breadth, cx.now));
+            return self.say_to_all(cx, &Message::Breadth(breadth));
+        };
+        let age = cx.now - told_at;
+        if has_heard_cause && age >= RENEW_EVERY / 2 || age >= RENEW_EVERY && cx.directory.coverage.has_many()
+        {
+            self.gossip.breadth = Some((breadth, cx.now));
+            self.say_to_all(cx, &Message::StillNarrow);
+        } else if age >= NARROW_FOR {
+            self.widen(cx);
+        }
+    }
+
+    /// Nodes widen together, or each would be narrowed again by a neighbour who had heard of it later.
+    fn widen<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if !cx.directory.coverage.has_many() && self.gossip.breadth.take().is_some() {
+            cx.directory.coverage.widen();
+            self.say_to_all(cx, &Message::Wide);
+            self.say_to_all(cx, &Message::Digest(cx.directory.coverage.digest()));
+        } else if let Some((breadth, _)) = self.gossip.breadth {
+            self.say_to_all(cx, &Message::Breadth(breadth));
+        }
+    }
+
     pub(super) fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
+        while let Some(county) = cx.directory.impasses.answered.pop_first() {
+            self.end_impasses(cx, county);
+        }
         if std::mem::replace(&mut self.gossip.epoch, cx.routes.epoch()) != self.gossip.epoch {
             self.review_links(cx);
         }
-        if let Some(breadth) =
-            cx.directory.coverage.breadth().filter(|&it| self.gossip.breadth.replace(it) != Some(it))
-        {
-            self.say_to_all(cx, &Message::Breadth(breadth));
-        }
+        self.review_breadth(cx, false);
         let is_due = self.gossip.next_batch.take_if(|next| *next <= cx.now).is_some();
         if self.gossip.fresh.is_empty() && !is_due {
             return;

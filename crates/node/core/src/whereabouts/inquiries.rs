@@ -6,8 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, Lane, Mailbox};
 use harbor_region::NodeId;
+use harbor_routing::Errand;
 use harbor_store::Disk;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -18,17 +20,17 @@ use crate::context::Context;
 use crate::custody::{Entry, Role, Sender};
 use crate::post::Address;
 
-/// No mailbox is asked about twice in a round.
+/// No node asks about a mailbox twice in a round.
 const ROUND: Duration = Duration::from_secs(30);
 const MEMORY: Duration = Duration::from_secs(4 * 3600);
 /// Questions in a round, and answers that are remembered.
 const MOST: usize = 8192;
-/// Of the nodes on this one's own island that are asked, and of the claimants in an answer.
+/// Of the claimants in an answer.
 const FEW: usize = 8;
 
 #[derive(Default)]
 pub struct Inquiries {
-    asked: FxHashSet<Mailbox>,
+    asked: FxHashSet<(NodeId, Mailbox)>,
     round_ends: Instant,
     /// Those who are known only from an answer, and since when.
     learnt: VecDeque<(Instant, Sender)>,
@@ -45,6 +47,20 @@ pub enum Inquiry {
         home: NodeId,
         notes: Vec<([u8; 8], NodeId, u64)>,
     },
+    /// A question that floods, as no node in reach is sure to have been told.
+    Search {
+        from: NodeId,
+        about: Mailbox,
+    },
+}
+
+impl Inquiries {
+    fn is_new(&mut self, now: Instant, from: NodeId, about: Mailbox) -> bool {
+        if self.round_ends <= now {
+            (self.asked, self.round_ends) = (FxHashSet::default(), now + ROUND);
+        }
+        self.asked.len() < MOST && self.asked.insert((from, about))
+    }
 }
 
 /// The home, or else its first heir that IP reaches. Shelters tell that node too.
@@ -58,30 +74,46 @@ fn say<D>(cx: &mut Context<D>, node: NodeId, inquiry: Inquiry) {
 
 impl Whereabouts {
     /// Call it for a bundle that is about to leave.
-    pub(super) fn inquire<D>(&mut self, cx: &mut Context<D>, entry: &Entry) {
+    pub(super) fn inquire<D: Disk>(&mut self, cx: &mut Context<D>, entry: &Entry) {
         let (about, is_reached) = (entry.to, cx.routes.reaches(entry.course.target));
         let is_in_doubt = !is_reached || entry.is_own() && (entry.tries > 0 || entry.lane == Lane::Bulk);
         if cx.directory.coverage.covers_hint(about.hint) || entry.role == Role::Note || !is_in_doubt {
             return;
         }
-        let Inquiries { asked, round_ends, .. } = &mut self.inquiries;
-        if *round_ends <= cx.now {
-            (*asked, *round_ends) = (FxHashSet::default(), cx.now + ROUND);
+        match informant(cx, about.home) {
+            Some(node) if node != cx.me && self.inquiries.is_new(cx.now, cx.me, about) => {
+                say(cx, node, Inquiry::Question { from: cx.me, about })
+            }
+            None if cx.routes.outlook(cx.now, about.home) != Outlook::Fast => self.search(cx, cx.me, about),
+            _ => {}
         }
-        if asked.len() >= MOST || !asked.insert(about) {
-            return;
+    }
+
+    /// Call it for a bundle that has come to its target. Its keeper and all the heirs may have lost what they knew.
+    pub fn inquire_as_keeper<D: Disk>(&mut self, cx: &mut Context<D>, entry: &Entry) {
+        if !cx.directory.coverage.covers_hint(entry.to.hint)
+            && entry.role != Role::Note
+            && cx.directory.claimants(entry.to).next().is_none()
+        {
+            self.search(cx, cx.me, entry.to);
         }
-        let plan = cx.routes.graph().plan();
-        let island = plan.islands()[plan.island_of(cx.me).index()].iter().copied();
-        let mut nodes =
-            Vec::from_iter(island.filter(|&node| !is_reached && cx.routes.reaches(node)).take(FEW));
-        nodes.extend(informant(cx, about.home).filter(|node| !nodes.contains(node)));
-        nodes.retain(|&node| node != cx.me);
-        nodes.into_iter().for_each(|node| say(cx, node, Inquiry::Question { from: cx.me, about }));
+    }
+
+    /// Puts a node's question to every node that links with room lead to.
+    fn search<D: Disk>(&mut self, cx: &mut Context<D>, from: NodeId, about: Mailbox) {
+        if self.inquiries.is_new(cx.now, from, about) {
+            (from != cx.me).then(|| self.hear_inquiry(cx, Inquiry::Question { from, about }));
+            for neighbour in self.gossip.neighbours() {
+                if !cx.routes.is_backed_up(neighbour, Errand::Word) {
+                    say(cx, neighbour, Inquiry::Search { from, about });
+                }
+            }
+        }
     }
 
     pub(super) fn hear_inquiry<D: Disk>(&mut self, cx: &mut Context<D>, inquiry: Inquiry) {
         match inquiry {
+            Inquiry::Search { from, about } => self.search(cx, from, about),
             Inquiry::Question { from, about } => {
                 let notes = cx.directory.claimants(about).filter_map(|it| {
                     let note = cx.directory.get(it.id)?.note.as_ref()?;

@@ -8,7 +8,7 @@
 pub mod abroad;
 pub mod addressing;
 mod announcing;
-mod batches;
+pub mod batches;
 mod coverage;
 mod crowds;
 pub mod detours;

@@ -33,6 +33,7 @@ pub fn end<D: Disk>(cx: &mut Context<D>, key: Key, id: BundleId, record: &Record
         }
     }
     if entry.role == Role::OwnMessage && entry.to.home.is_abroad() && cx.custody.is_for_repair(key) {
+        cx.directory.impasses.answered.extend(entry.to.home.county());
         for node in border_piers(cx) {
             Address::of(node).send(cx, |to| Message::Needless(to, id));
         }

@@ -94,6 +94,17 @@ fn mail_that_was_to_pass_a_border_node_and_stays_there_leaves_it_open_to_what_is
 }
 
 #[test]
+fn texts_that_the_next_node_refuses_leave_the_way_open_to_texts_for_another() {
+    for counties in ["abbb", "aaab"] {
+        let links = [(0, 1, WIFI), (1, 2, WIFI), (1, 3, WIFI)];
+        let mut rig = Rig::counties(region(&[256, 1, 1, 1], &links), counties);
+        let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 3, Some(3))];
+        write_to_absent(&mut rig, 2, 500, Kind::Normal, 4000);
+        assert!(arrives(&mut rig, pair, Kind::Normal), "{counties}");
+    }
+}
+
+#[test]
 fn a_county_between_that_has_ended_its_treaty_with_the_far_end_hands_mail_back() {
     let links = [(0, 1, FIBER), (1, 2, FIBER), (0, 3, WIFI), (3, 2, WIFI)];
     let mut rig = Rig::counties(region(&[64; 4], &links), "abcd");
@@ -102,6 +113,7 @@ fn a_county_between_that_has_ended_its_treaty_with_the_far_end_hands_mail_back()
     let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 2, Some(2))];
     assert!(all_arrives(&mut rig, pair));
     assert_eq!((rig.tally(1, "received"), rig.held(1)), (2, 0));
+    assert_eq!(outlook(&mut rig, pair), Outlook::Fast);
 }
 
 #[test]
@@ -153,8 +165,7 @@ fn a_county_draws_no_mail_by_claiming_a_border() {
 }
 
 #[test]
-#[should_panic(expected = "she is not told")]
-fn known_issue_a_sender_is_told_that_a_county_between_has_no_way_on() {
+fn a_sender_is_told_that_a_county_between_has_no_way_on() {
     let mut rig = Rig::counties(region(&[64; 3], &[(0, 1, WIFI), (1, 2, WIFI)]), "abc");
     rig.cut(1);
     forget(&mut rig, [1, 2]);
@@ -167,4 +178,55 @@ fn known_issue_a_sender_is_told_that_a_county_between_has_no_way_on() {
         rig.apps[ana].heard.contains(&ToApp::Outlook { to_home, outlook: Outlook::NoPath }),
         "she is not told"
     );
+}
+
+fn outlook(rig: &mut Rig, [(from, _), (_, home)]: [Resident; 2]) -> Outlook {
+    let to_home = name(rig, home, rig.apps[from].node.unwrap());
+    rig.say(from, ToNode::AskOutlook(to_home));
+    rig.run_s(5);
+    let told = |word: &ToApp| if let ToApp::Outlook { outlook, .. } = *word { Some(outlook) } else { None };
+    rig.apps[from].heard.iter().rev().find_map(told).unwrap()
+}
+
+#[test]
+fn she_is_told_so_behind_her_border_and_from_two_counties_away_until_a_receipt_comes() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI), (4, 0, WIFI)];
+    let mut rig = Rig::counties(region(&[64; 5], &links), "abcda");
+    let treaties = rig.division.as_ref().unwrap().parts[2].plan.region.treaties.clone().unwrap();
+    let far = code(&rig, 3);
+    rig.cut(2);
+    amend(&mut rig, 2, |it| it.counties.retain(|it| it.code != far));
+    let pair = [resident(&mut rig, 4, Some(4)), resident(&mut rig, 3, Some(3))];
+    assert!(!arrives(&mut rig, pair, Kind::Normal));
+    for _ in 0..8 {
+        assert_eq!(outlook(&mut rig, pair), Outlook::NoPath);
+        rig.run_s(3600);
+    }
+    rig.restore(2);
+    amend(&mut rig, 2, |it| it.clone_from(&treaties));
+    let text = post(&mut rig, pair, Kind::Normal, 100);
+    rig.run_s(5);
+    rig.release(pair[0].0, text.id());
+    assert_eq!(outlook(&mut rig, pair), Outlook::Fast);
+}
+
+#[test]
+fn a_stick_carries_mail_between_a_cut_off_shelter_and_another_county() {
+    let mut rig = Rig::counties(region(&[64; 3], &[(0, 1, FIBER), (1, 2, WIFI)]), "aab");
+    let [ana, eva, hal] = [(0, 0), (2, 0), (2, 2)].map(|(home, at)| resident(&mut rig, home, Some(at)));
+    rig.run_s(10);
+    rig.cut(0);
+    rig.run_s(120);
+    for pair in [[ana, hal], [hal, eva]] {
+        assert!(!arrives(&mut rig, pair, Kind::Emergency) && !arrives(&mut rig, pair, Kind::Normal));
+    }
+    for _ in 0..20 {
+        rig.run_s(90);
+        let now = rig.now;
+        assert_eq!(rig.node(1).stuck_emergency(now).map(|it| (it.count, it.target)), Some((1, "n0".into())));
+    }
+    for ([from, to], (reader, _)) in [([0, 1], hal), ([1, 0], eva)] {
+        crate::sticks::carry(&mut rig, from, to);
+        assert_eq!(rig.apps[reader].deliveries().len(), 2, "from {from}");
+    }
 }

@@ -155,8 +155,7 @@ fn wait_s(rig: &mut Rig, (ann, bob): (usize, usize)) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the uncovered evacuee's text waits")]
-fn known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side() {
+fn a_cut_holds_up_no_text_on_an_evacuees_own_side() {
     let mut rig = narrowed("");
     let pairs = [COVERED, UNCOVERED].map(|first_byte| sender_and_evacuee(&mut rig, first_byte));
     rig.cut(FAR_HUB as u16 - 1);
@@ -167,8 +166,7 @@ fn known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side() {
 }
 
 #[test]
-#[should_panic(expected = "the uncovered evacuee's text waits")]
-fn known_issue_a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped() {
+fn a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped() {
     let mut rig = narrowed("");
     let pairs = [COVERED, UNCOVERED].map(|first_byte| sender_and_evacuee(&mut rig, first_byte));
     // The links are back before the shelter next looks at its keepers.
@@ -202,8 +200,7 @@ fn known_issue_a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share() {
 
 /// Only the far hub stays up, and it never knew one of the free keys. What the origin charges shows what gossip has told it.
 #[test]
-#[should_panic(expected = "gossip is still narrow")]
-fn known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten() {
+fn gossip_widens_once_a_flood_of_keys_is_forgotten() {
     let mut rig = narrowed(&channel(FAR_HUB, SHELTER));
     (HOME..=SHELTER).filter(|&node| node != FAR_HUB).for_each(|node| rig.wipe(node));
     rig.run_s(3600);

@@ -272,8 +272,7 @@ fn an_emergency_for_a_cut_off_shelter_is_reported_but_not_one_that_waits_for_a_p
 }
 
 #[test]
-#[should_panic(expected = "no node lists it")]
-fn known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay() {
+fn an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay() {
     let is_listed = |again| {
         let mut rig = Rig::line(&[64; 3]);
         let (ann, bob) = (rig.resident(0), rig.resident(2));
@@ -288,8 +287,7 @@ fn known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_lef
 }
 
 #[test]
-#[should_panic(expected = "no node lists it")]
-fn known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox() {
+fn an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox() {
     let mut rig = Rig::line(&[64; 2]);
     let (ann, (bob, _)) = (rig.resident(0), rig.twins(0));
     rig.attach(bob, 1);
@@ -300,4 +298,20 @@ fn known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_sha
     rig.run_s(600);
     assert_eq!(rig.apps[bob].copies_of(&emergency), 0);
     assert!(stuck_for(&mut rig, 0).is_some(), "no node lists it");
+}
+
+#[test]
+fn an_emergency_that_has_arrived_is_not_reported_at_a_later_cut_nor_for_a_twin_who_is_cut_off() {
+    let mut rig = Rig::line(&[64; 3]);
+    let (ann, cat, (bob, ben)) = (rig.resident(0), rig.resident(2), rig.twins(0));
+    rig.detach(cat);
+    rig.attach(bob, 2);
+    let emergency = rig.seal(ann, cat, Kind::Emergency, 40);
+    rig.submit(ann, &emergency, None, true);
+    rig.run_s(60);
+    rig.cut(1);
+    rig.run_s(20);
+    rig.post(ann, ben, Kind::Emergency);
+    rig.run_s(600);
+    assert_eq!([0, 1].map(|node| stuck_for(&mut rig, node)), [None, None]);
 }

@@ -29,7 +29,7 @@ fn export(rig: &mut Rig, node: usize, to: usize) -> (Vec<Bytes>, u64) {
     }
 }
 
-fn carry(rig: &mut Rig, from: usize, to: usize) {
+pub fn carry(rig: &mut Rig, from: usize, to: usize) {
     for file in export(rig, from, to).0 {
         ask(rig, to, Request::Here(Input::Import(file)));
     }

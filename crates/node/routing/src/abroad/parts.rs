@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::Outlook;
+use harbor_bundle::{Instant, Trail};
 use harbor_region::{Bond, NodeId};
 
-use super::chart::Chart;
+use super::chart::{Chart, NO_WAY};
 use crate::Router;
 
 /// Any of them may be what has failed, and each costs a spare.
@@ -100,6 +100,40 @@ impl Router {
         }
         self.parts.iter_mut().for_each(|parts| _ = parts.doors.insert(node, doors.clone()));
         doors
+    }
+
+    /// For a node abroad that has no route: the full names of this county's nodes that have none either, and whose
+    /// borders lead there. The nearest come first.
+    pub fn doors_towards(&mut self, now: Instant, target: NodeId) -> Vec<NodeId> {
+        let nodes = self.border_nodes_towards(target);
+        nodes.into_iter().filter_map(|node| self.name_as_door(now, node)).take(MOST_DOORS).collect()
+    }
+
+    /// This county's nodes whose borders lead to a node abroad, by the chart alone. The nearest come first.
+    pub fn border_nodes_towards(&mut self, target: NodeId) -> Vec<NodeId> {
+        let graph = self.graph().clone();
+        let Some((chart, district)) = graph.chart.as_ref().and_then(|it| Some((it, it.district_of(target)?)))
+        else {
+            return Vec::new();
+        };
+        let trail = Trail { dead_ends: [Some(chart.code), None, None], ..Trail::NONE };
+        let distances = self.trees.bearings().of(chart, district, trail).from_gates.iter();
+        let mut gates = Vec::from_iter(distances.map(|it| it.from_gateways).zip(&chart.gates));
+        gates.sort_by_key(|&(distance, _)| distance);
+        let guests = gates.iter().filter(|it| it.0 != NO_WAY).flat_map(|(_, gate)| &gate.guests);
+        let ports = guests.flat_map(|&guest| graph.ports_of(guest)).flat_map(|&port| graph.neighbours(port));
+        let mut seen = BTreeSet::new();
+        ports
+            .map(|port| graph.port(port).node)
+            .filter(|&node| graph.plan.key(node).is_some() && seen.insert(node))
+            .collect()
+    }
+
+    /// The full name of one of this county's nodes, if it may stand in another part that a neighbour leads to.
+    pub fn name_as_door(&mut self, now: Instant, node: NodeId) -> Option<NodeId> {
+        let name = node.in_county(self.graph().chart.as_ref()?.code);
+        self.name_in_other_part(now, node)
+            .or_else(|| self.doors_to(now, node).contains(&name).then_some(name))
     }
 
     fn part(&mut self, now: Instant, node: NodeId) -> Option<Part> {
