@@ -25,7 +25,9 @@ pub struct Args {
     /// Add only these to the plain faults: clocks (devices' clocks are wrong), restores (apps aren't told of them),
     /// callers (who leave), disks (that hang), pockets (phones come and go), crowds (at a shelter), check-ins, groups,
     /// takers (dispatchers take calls), borders (several counties). Those two are not in the default, as each takes
-    /// other cases out of a trial. Nor is slow-links (with hundreds of residents), which takes long. With no list, add none
+    /// other cases out of a trial. Nor is slow-links (with hundreds of residents), which takes long, nor splits
+    /// (a county in two parts), travellers (who call from abroad) or waits (checks that mail takes open links).
+    /// With no list, add none
     #[arg(long, value_name = "KINDS", value_delimiter = ',', num_args = 0.., default_value = "clocks,restores,callers,disks,pockets,crowds,check-ins,groups")]
     with: Vec<Harsh>,
     /// Play only the first seed, and write its scenario into this folder

@@ -216,7 +216,7 @@ fn read(disk: MemoryDisk) -> BTreeSet<(Name, Form)> {
         .collect()
 }
 
-fn name(BundleId([a, b, c, d, ..]): BundleId) -> Name {
+pub(crate) fn name(BundleId([a, b, c, d, ..]): BundleId) -> Name {
     [a, b, c, d]
 }
 

@@ -51,6 +51,15 @@ pub enum Harsh {
     /// It is off by default, as about one seed in a hundred still fails it. Turn it on after a change to custody or the
     /// mirror. See journal/second-copies.md.
     SecondDisks,
+    /// It draws nothing, and checks that mail doesn't wait while links lead to its recipient, and that links fall idle.
+    ///
+    /// It is off by default, as it plays each trial twice. Turn it on after a change to routing, whereabouts or news. See
+    /// journal/checks/waits.md, also for the next two.
+    Waits = 32,
+    /// As `Borders`, and one county may stay in two parts, which only its neighbours join. That one has no alerts or plans.
+    Splits,
+    /// As `Borders`, and those who cross one still call.
+    Travellers,
 }
 
 impl std::str::FromStr for Harsh {
@@ -69,9 +78,12 @@ impl std::str::FromStr for Harsh {
             "check-ins" => Ok(Self::CheckIns),
             "groups" => Ok(Self::Groups),
             "borders" => Ok(Self::Borders),
+            "splits" => Ok(Self::Splits),
+            "travellers" => Ok(Self::Travellers),
+            "waits" => Ok(Self::Waits),
             "slow-links" => Ok(Self::SlowLinks),
             _ => Err(
-                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks or borders",
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks, waits, splits, travellers or borders",
             ),
         }
     }

@@ -13,6 +13,7 @@
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
 //! | `trail` | What the audit saw befall each bundle |
+//! | `waits` | Checks that mail takes the links that are open, outside the `spells` of their faults |
 //! | `trial` | Joins those into a scenario, adds the calm, and shrinks a failure |
 //! | `script` | Plays, saves and loads such a scenario |
 //! | `verdict` | Judges the history: the checker's promises, and then liveness |
@@ -29,11 +30,13 @@ mod mishaps;
 mod roaming;
 mod script;
 mod second_disk;
+mod spells;
 mod terrain;
 mod traffic;
 mod trail;
 mod trial;
 mod verdict;
+mod waits;
 
 use std::num::NonZeroUsize;
 use std::ops::Range;

@@ -47,6 +47,8 @@ pub struct Settings {
     pub device_clocks: Vec<DeviceClock>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_second_disks: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_waits: bool,
 }
 
 /// A step of the wall clock on the device of the resident with this number.
@@ -102,6 +104,7 @@ impl Script {
                     at_first: Box::new(late),
                 })
             }
+            Ok(pass) if self.settings.checks_waits => self.check_waits().and(Ok(pass)),
             verdict => verdict,
         }
     }

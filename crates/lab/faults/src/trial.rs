@@ -69,6 +69,7 @@ impl Trial {
             forged: dice.chance(0.2).then(|| dice.pick(&Target::ALL)),
             untold: Vec::new(),
             checks_second_disks: false,
+            checks_waits: false,
             device_clocks: Vec::new(),
             lost_duty_records: {
                 let share = dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]);
@@ -95,10 +96,10 @@ impl Trial {
         let (residents, storm) = (self.residents.len(), self.storm);
         let others = (0..residents as u32).map(ResidentId).filter(|who| !self.dispatch.desks.contains(who));
         let others = Vec::from_iter(others);
-        // Borders leave out what the other kinds have drawn, if it can't cross them.
-        let (last, first): (Vec<_>, Vec<_>) = kinds.iter().partition(|&&kind| kind == Harsh::Borders);
-        for &kind in first.into_iter().chain(last) {
-            let dice = &mut Dice::new(self.settings.seed.rotate_left(32) ^ kind as u64);
+        let seed = self.settings.seed;
+        let dice_for = |kind: Harsh| Dice::new(seed.rotate_left(32) ^ kind as u64);
+        for &kind in kinds {
+            let dice = &mut dice_for(kind);
             match kind {
                 Harsh::DeviceClocks => {
                     self.settings.device_clocks = harsh::device_clocks(dice, residents, storm)
@@ -117,7 +118,8 @@ impl Trial {
                     self.episodes
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
-                Harsh::Borders => self.divide(dice),
+                Harsh::Borders | Harsh::Splits | Harsh::Travellers => {}
+                Harsh::Waits => self.settings.checks_waits = true,
                 Harsh::SlowLinks => self.slow_down(dice),
                 Harsh::SecondDisks => self.settings.checks_second_disks = true,
                 Harsh::Takers => self.dispatch.onlookers.clear(),
@@ -133,14 +135,23 @@ impl Trial {
                 Harsh::UntoldRestores | Harsh::LostCallers | Harsh::Pockets | Harsh::Crowds => {}
             }
         }
+        // Borders leave out what the other kinds have drawn, if it can't cross them.
+        if kinds.iter().any(|kind| matches!(kind, Harsh::Borders | Harsh::Splits | Harsh::Travellers)) {
+            self.divide(&mut dice_for(Harsh::Borders), kinds);
+        }
         self
     }
 
     /// A county's calls, alerts and plans stay within it, so only those who do so too make them.
-    fn divide(&mut self, dice: &mut Dice) {
+    fn divide(&mut self, dice: &mut Dice, kinds: &[Harsh]) {
         let scars = Scars::of(&self.episodes);
         self.counties = borders::draw(dice, &self.region, &scars);
+        let split = kinds
+            .contains(&Harsh::Splits)
+            .then(|| borders::split(dice, &self.region, &scars, &mut self.counties))
+            .flatten();
         let scenario = self.script().scenario;
+        let is_whole = |who| Some(&scenario.counties[scenario.home(who).index()]) != split.as_ref();
         let travellers = borders::travellers(&scenario);
         let Dispatch { desks, unattended, onlookers, .. } = &mut self.dispatch;
         [&mut *desks, unattended, onlookers]
@@ -149,13 +160,16 @@ impl Trial {
         self.episodes.retain(|episode| {
             episode.steps.iter().all(|step| match &step.action {
                 Action::Call(call) => {
-                    !travellers.contains(&call.from)
+                    (kinds.contains(&Harsh::Travellers) || !travellers.contains(&call.from))
                         && scenario
                             .countrymen(call.from)
                             .any(|who| desks.contains(&who) && !scars.departed.contains(&who))
                 }
-                Action::Alert(alert) => scenario.countrymen(alert.from).all(|who| !travellers.contains(&who)),
-                Action::Publish { from, .. } => !travellers.contains(from),
+                Action::Alert(alert) => {
+                    is_whole(alert.from)
+                        && scenario.countrymen(alert.from).all(|who| !travellers.contains(&who))
+                }
+                Action::Publish { from, .. } => is_whole(*from) && !travellers.contains(from),
                 _ => true,
             })
         });

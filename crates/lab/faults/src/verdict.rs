@@ -40,6 +40,10 @@ pub enum Failure {
         "at {at:?}, only {node} had held bundle {bundle:08x} for over a minute, with a second disk in reach"
     )]
     OneDisk { at: Duration, node: String, bundle: u32 },
+    #[error("at {at:?}, {node} had held bundle {bundle:08x} for {wait:?} while links led to its recipient")]
+    Waited { at: Duration, node: String, bundle: u32, wait: Duration },
+    #[error("{0} was still busy hours into the calm")]
+    Undrained(String),
     #[error("the files of {0} outgrew its quota")]
     OverQuota(String),
     #[error("message {0} could have arrived, and was never shown")]

@@ -141,9 +141,19 @@ fn a_video_that_waits_for_a_ferry_keeps_no_file_from_passing_its_pier() {
 
 #[test]
 fn mail_that_has_gone_round_and_is_delivered_leaves_its_room_at_the_window() {
+    send_photos_round("abca");
+}
+
+fn send_photos_round(counties: &str) {
     let links = [(0, 1, WIFI), (1, 2, WIFI), (0, 2, WIFI), (0, 1, DAILY), (0, 3, WIFI)];
-    let mut story = Story::of_counties("abca", [3, 1], &links, &[]);
+    let mut story = Story::of_counties(counties, [3, 1], &links, &[]);
     story.sever(0);
     (0..8).for_each(|turn| _ = story.send_as(Class::Bulk, 100 + 30 * turn, [ANN, BOB], 2_000_000));
     story.play(400, &["unshown=0", "refused=0"]);
+}
+
+#[test]
+#[should_panic(expected = "unshown is")]
+fn known_issue_mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between() {
+    send_photos_round("abcd");
 }

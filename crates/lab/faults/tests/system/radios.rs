@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{LinkId, NodeId};
+use harbor_region::{LinkId, ModemKind, NodeId};
 use harbor_scenario::{Action, Paths, ResidentId, What};
 use harbor_sim::Outcome;
 
@@ -97,4 +97,24 @@ fn a_photo_for_a_visitor_does_not_set_out_for_their_home_by_radio() {
     let outcome = story.play(2 * HOUR_S, &["unshown=0", "unsettled=0"]);
     let spent_s = outcome.summary.channels["c0"].modems["n0"].airtime_s;
     assert!(last_shown_s(&outcome) > HOUR_S as f64 && spent_s < 30.0, "{spent_s} s");
+}
+
+/// The median wait of 100 houses' emergencies, which either of two hubs can pass on.
+fn median_of_crowd_s(dead_hubs: Vec<NodeId>) -> u64 {
+    let houses = Vec::from_iter(1..103);
+    let mut story = Story::new([0, 0], &[(0, 1, FIBER), (0, 2, FIBER)], &[&houses]);
+    story.region.equip(ModemKind::Sx1262);
+    story.crowd = houses[2..].to_vec();
+    story.at(290, Action::Kill(dead_hubs));
+    (3..103).for_each(|who| _ = story.send_as(Class::Emergency, 300, [ResidentId(who), BOB], 20));
+    let history = story.play(HOUR_S, &["unshown=0"]).history;
+    let mut shown = history.iter().filter(|event| matches!(event.what, What::Shown { .. }));
+    shown.nth(50).expect("100 emergencies").at.as_secs() - 300
+}
+
+#[test]
+#[should_panic(expected = "the crowd waits")]
+fn known_issue_a_crowd_soon_leaves_a_dead_hub() {
+    let [usual_s, waits_s @ ..] = [vec![], vec![NodeId(1)], vec![NodeId(2)]].map(median_of_crowd_s);
+    assert!(waits_s.iter().all(|&it| it < 2 * usual_s), "the crowd waits {waits_s:?} s, and not {usual_s}");
 }

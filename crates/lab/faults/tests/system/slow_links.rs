@@ -1,14 +1,12 @@
 //! The nodes' own news and the tries of refused mail leave a slow link to what people wait for.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use harbor_bundle::Class;
 use harbor_faults::{Harsh, Trial};
 use harbor_region::{LinkId, NodeId};
-use harbor_scenario::{Action, MessageId, Notice, Paths, ResidentId, Step, What};
-use harbor_sim::{Outcome, Tap};
+use harbor_scenario::{Action, MessageId, Notice, Paths, ResidentId, What};
+use harbor_sim::{Outcome, Status, Tap};
 
 use crate::story::*;
 
@@ -57,6 +55,26 @@ fn an_alert_passes_the_registers() {
     let mut story = towns(4800);
     alert(&mut story, 60);
     assert!(is_alerted(&story.play(90, &[])));
+}
+
+/// The most nodes whose health any node lacks, or finds overdue.
+struct Unheard(u64);
+
+impl Tap for Unheard {
+    fn status(&mut self, _: Duration, _: NodeId, status: &Status) {
+        if status.health.heard > 0 {
+            self.0 = self.0.max(8 - status.health.heard + status.health.overdue);
+        }
+    }
+}
+
+#[test]
+fn reports_of_health_pass_the_registers() {
+    let mut unheard = Unheard(0);
+    let mut story = towns(2400);
+    story.at(300, Action::Resume(Vec::new()));
+    story.play_through(&mut unheard, 300, &[]);
+    assert_eq!(unheard.0, 0);
 }
 
 #[test]
@@ -142,6 +160,27 @@ fn tries_of_refused_texts_leave_the_duty_to_others() {
     assert!(outcome.summary.drops["pushed_back"] > 0 && shown(&outcome, CAI) == 1);
 }
 
+#[test]
+fn a_long_text_that_was_refused_by_air_holds_up_neither_a_link_nor_a_new_text() {
+    for link_returns in [true, false] {
+        let mut story = Story::new([0, 1], &[(0, 1, WIFI)], &[&[0, 1]]);
+        (story.region.channels[0].duty, story.region.nodes[1].storage_bytes) = (0.01, 256 << 10);
+        story.crowd = vec![1; 40];
+        story.sever(0);
+        let readers = || (23..43).map(ResidentId).chain([BOB]);
+        readers().for_each(|who| leave(&mut story, 10, who));
+        (0..400).for_each(|n| _ = story.send(20, [3, 23].map(|first| ResidentId(first + n % 20)), 700));
+        story.send(100, [ANN, BOB], 1000);
+        readers().for_each(|who| story.go(200, who, 1));
+        match link_returns {
+            true => story.at(210, Action::Restore(Paths { links: vec![LinkId(0)], channels: Vec::new() })),
+            false => _ = story.send(210, [ANN, BOB], 20),
+        }
+        let outcome = story.play(300, &[]);
+        assert!(outcome.summary.drops["pushed_back"] > 1 && shown(&outcome, BOB) > 0, "{link_returns}");
+    }
+}
+
 /// Nobody is at Bob's desk, and Cai's gateway is off just as the first call is moved there.
 #[test]
 fn calls_move_to_a_radio_desk_soon_after_its_return() {
@@ -160,46 +199,51 @@ fn calls_move_to_a_radio_desk_soon_after_its_return() {
     }
 }
 
-/// What each end has written to each link since some time.
-struct Meter {
-    since: Duration,
-    bytes: BTreeMap<(LinkId, NodeId), u64>,
-}
-
-impl Tap for Meter {
-    fn written(&mut self, at: Duration, link: LinkId, from: NodeId, bytes: &mut Bytes) {
-        if at >= self.since {
-            *self.bytes.entry((link, from)).or_default() += bytes.len() as u64;
-        }
+#[test]
+fn news_and_tries_leave_slow_links_to_mail_and_drain_in_the_calm() {
+    for seed in 1..=20 {
+        let verdict = Trial::draw(seed).with(&[Harsh::SlowLinks]).script().check_waits();
+        verdict.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
 
-/// The share of the busiest link that is in use, two hours after a trial's faults.
-fn share_in_calm(seed: u64) -> f64 {
-    const METERED: Duration = Duration::from_secs(600);
-    let script = Trial::draw(seed).with(&[Harsh::SlowLinks]).script();
-    let mut steps =
-        Vec::from_iter(script.scenario.timeline().expect("a timeline").map(|it| it.expect("a step")));
-    steps.retain(|step| step.action != Action::End);
-    let since = steps.last().expect("the calm's steps").at + Duration::from_secs(2 * HOUR_S);
-    // A run with no step left would end once its mail had settled.
-    steps
-        .extend([Action::Resume(Vec::new()), Action::End].map(|action| Step { at: since + METERED, action }));
-    let mut meter = Meter { since, bytes: BTreeMap::new() };
-    harbor_sim::play(&script.scenario.with_steps(steps), &script.settings.options(), &mut meter)
-        .expect("a run");
-    let share = |((link, _), bytes): ((LinkId, NodeId), u64)| {
-        let rate_bps = script.scenario.region.links[usize::from(link.0)].rate_bps;
-        (8 * bytes) as f64 / (rate_bps * METERED.as_secs()) as f64
-    };
-    meter.bytes.into_iter().map(share).fold(0.0, f64::max)
+#[test]
+fn mail_that_queues_for_an_heir_goes_home_once_that_is_back() {
+    let mut story = Story::new([0, 1], &[(0, 1, WIFI), (0, 2, &satellite(4800))], &[]);
+    story.region.nodes[2].x_km = 1.1;
+    story.outage(1, [10, 300]);
+    (0..40).for_each(|_| _ = story.send(280, [ANN, BOB], 4000));
+    story.play(360, &["unshown=10"]);
+}
+
+/// What each node last held for others, and the most that all have held at once.
+#[derive(Default)]
+struct Backlog([u64; 8], u64);
+
+impl Tap for Backlog {
+    fn status(&mut self, _: Duration, node: NodeId, status: &Status) {
+        self.0[node.index()] = status.waiting.iter().sum();
+        self.1 = self.1.max(self.0.iter().sum());
+    }
 }
 
 #[test]
-fn news_and_tries_drain_from_slow_links_in_the_calm() {
-    let shares = Vec::from_iter((1..=20).map(share_in_calm));
-    assert!(
-        shares.iter().any(|&share| share > 0.0) && shares.iter().all(|&share| share < 0.25),
-        "{shares:.2?}"
-    );
+fn links_that_keep_flapping_do_not_multiply_a_backlog() {
+    const TEXTS: u32 = 3000;
+    let slow = satellite(64_000);
+    let ladder = (0..6).map(|node| (node, node + 2)).chain([0, 2, 4, 6].map(|node| (node, node + 1)));
+    let mut story = Story::new([0, 7], &Vec::from_iter(ladder.map(|(a, b)| (a, b, &slow[..]))), &[]);
+    story.crowd = vec![0; 300];
+    leave(&mut story, 10, BOB);
+    (0..TEXTS).for_each(|n| _ = story.send(20, [ResidentId(3 + n % 300), BOB], 300));
+    for link in 0..10 {
+        let paths = || Paths { links: vec![LinkId(link)], channels: Vec::new() };
+        for at_s in (20..900).step_by(23 + 3 * usize::from(link)) {
+            story.at(at_s, Action::Cut { paths: paths(), from: None });
+            story.at(at_s + 12, Action::Restore(paths()));
+        }
+    }
+    let mut backlog = Backlog::default();
+    story.play_through(&mut backlog, 1200, &[]);
+    assert!(backlog.1 < 2 * u64::from(TEXTS), "{} bundles waited", backlog.1);
 }
