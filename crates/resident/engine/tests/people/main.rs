@@ -6,6 +6,7 @@ mod cards;
 #[allow(dead_code, reason = "the tests of calls use the rest")]
 mod county;
 mod family;
+mod full_device;
 mod groups;
 mod marks;
 mod random;
