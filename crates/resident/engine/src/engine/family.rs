@@ -80,31 +80,46 @@ impl Engine {
         }))
     }
 
-    /// Call before a check-in. It repeats the needs that a restored reader may have lost, unless the check-in ends them.
-    /// True if the check-in is to tell that reader that their row is up to date.
-    pub(super) fn make_up_for_restore(&mut self, to: &Known, ends_needs: bool) -> Result<bool, Problem> {
-        let Some(lost_up_to) = self.store.restored_after(&to.card.key)? else { return Ok(false) };
-        let tidings = self.store.tidings(&to.card.key)?;
-        let mut is_whole = tidings.delivered.check_in <= Some(lost_up_to);
-        let ids = tidings.under_way.needs.into_iter().filter(|_| !ends_needs);
-        let needs = ids.filter_map(|id| self.store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()?;
-        for (place, need) in needs.iter().enumerate() {
-            if let Some(Item::CheckIn { people, .. }) = need.item
-                && need.state == State::Delivered
-                && need.id <= lost_up_to
-                && needs[place + 1..].iter().all(|later| later.text != need.text)
-            {
-                // She may have ended it since.
-                if self.store.is_from_own_backup(need)? {
-                    is_whole = false;
-                    continue;
-                }
-                let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false };
-                let content = Content::Item { item, words: need.text.clone().unwrap_or_default() };
-                self.write(&need.contact, to, Label::random(), &content, false)?;
+    /// A restored reader may have lost a need, or the end of one. So the first check-in after that ends them all, and
+    /// those that stand are said again. An app that was itself restored may have forgotten one, and ends none.
+    pub(super) fn check_in(
+        &mut self,
+        (contact, to): (&str, &Known),
+        label: Label,
+        (item, words): (&Item, &str),
+    ) -> Result<(), Problem> {
+        let (mut all, mut is_whole) = (Vec::new(), false);
+        let mut ends_needs = false;
+        if let Some(lost_up_to) = self.store.restored_after(&to.card.key)? {
+            let (store, tidings) = (&self.store, self.store.tidings(&to.card.key)?);
+            is_whole = tidings.delivered.check_in <= Some(lost_up_to);
+            if is_whole && !item.ends_needs() && tidings.under_way.end_of_needs <= Some(lost_up_to) {
+                let ids = tidings.under_way.end_of_needs.into_iter().chain(tidings.written.needs);
+                let mut lines =
+                    ids.filter_map(|id| store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()?;
+                let restored_at_ms = store.own_restore_ms()?;
+                let is_of_this_life = |line: &Message| Some(line.at_ms) > restored_at_ms;
+                let is_end = |line: &Message| Some(line.id) == tidings.under_way.end_of_needs;
+                let knows_all =
+                    restored_at_ms.is_none() || lines.iter().any(|it| is_end(it) && is_of_this_life(it));
+                (ends_needs, is_whole) = (knows_all && !lines.is_empty(), knows_all || lines.is_empty());
+                let is_repeated = !knows_all && tidings.under_way.check_in > Some(lost_up_to);
+                lines.dedup_by_key(|line| line.id);
+                lines.retain(|line| match line.state {
+                    State::Delivered => is_of_this_life(line) && !is_repeated,
+                    State::Cancelled | State::Replaced => false,
+                    _ => knows_all,
+                });
+                all.extend(lines.into_iter().filter_map(repeat_of_need));
             }
         }
-        Ok(is_whole)
+        all.push((label, item.clone(), words.to_owned()));
+        if let (_, Item::CheckIn { replaces_need, .. }, _) = &mut all[0] {
+            *replaces_need |= ends_needs;
+        }
+        all.into_iter().try_for_each(|(its_label, item, words)| {
+            self.write(contact, to, its_label, &Content::Item { item, words }, is_whole && its_label == label)
+        })
     }
 
     /// Those that it replaced go again, unless she has erased them.
@@ -119,6 +134,12 @@ impl Engine {
         let now = self.now;
         Ok(self.resident()?.0.cancel_check_in(now, label.into(), |id| bodies.get(&id).cloned())?)
     }
+}
+
+fn repeat_of_need(line: Message) -> Option<(Label, Item, String)> {
+    let Item::CheckIn { needs_supplies: true, people, .. } = line.item? else { return None };
+    let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false };
+    Some((Label::random(), item, line.text.unwrap_or_default()))
 }
 
 fn is_person(known: &Known) -> bool {

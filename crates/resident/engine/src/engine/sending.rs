@@ -22,15 +22,14 @@ impl Engine {
     ) -> Result<Option<Message>, Problem> {
         if self.store.message_labelled(label)?.is_none() {
             let known = self.known(contact)?;
-            let is_whole = matches!(content, Content::Item { item: Item::CheckIn { replaces_need, .. }, .. }
-                if self.make_up_for_restore(&known, *replaces_need)?);
             match party::of(&known.card.key) {
                 Party::Dispatch => self.add_to_call(label, content)?,
                 Party::Caller => self.reply(&known, label, content)?,
                 Party::Group => self.post(&known, label, content, None)?,
-                Party::Person | Party::Unidentified => {
-                    self.write(contact, &known, label, content, is_whole)?
+                _ if let Content::Item { item: item @ Item::CheckIn { .. }, words } = content => {
+                    self.check_in((contact, &known), label, (item, words))?
                 }
+                Party::Person | Party::Unidentified => self.write(contact, &known, label, content, false)?,
             }
         }
         Ok(self.store.message_labelled(label)?)

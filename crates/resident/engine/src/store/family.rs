@@ -80,8 +80,8 @@ impl Store {
         Ok(self.value("SELECT restored_after FROM contact WHERE key = ?", [hex::encode(key.0)])?.flatten())
     }
 
-    pub fn is_from_own_backup(&self, line: &Message) -> rusqlite::Result<bool> {
-        Ok(self.value::<bool>("SELECT 1 FROM profile WHERE restored_at_ms >= ?", [line.at_ms])?.is_some())
+    pub fn own_restore_ms(&self) -> rusqlite::Result<Option<i64>> {
+        Ok(self.value("SELECT restored_at_ms FROM profile", [])?.flatten())
     }
 
     pub fn replaced_check_ins(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {

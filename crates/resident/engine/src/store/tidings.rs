@@ -32,11 +32,11 @@ pub struct Words {
     /// Unless an "I'm safe" is later.
     pub emergency: Option<i64>,
     safe: Option<i64>,
-    end_of_needs: Option<i64>,
+    pub end_of_needs: Option<i64>,
 }
 
 impl Item {
-    fn ends_needs(&self) -> bool {
+    pub(crate) fn ends_needs(&self) -> bool {
         matches!(self, Self::CheckIn { replaces_need: true, .. } | Self::NeedEnded)
     }
 }

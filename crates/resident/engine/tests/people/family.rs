@@ -261,3 +261,35 @@ fn a_check_in_from_before_he_heard_of_her_restore_leaves_his_row_in_doubt() {
     street.send_item(BEN, "Ana", SAFE, "");
     assert_eq!((needs(&mut street), street.relative(ANA, "Ben").is_from_backup), (json!(["insulin"]), false));
 }
+
+#[test]
+fn after_her_restore_just_those_needs_stand_that_he_has() {
+    for later in [&[][..], &["water"], &["water", "fuel"]] {
+        let mut street = relatives();
+        street.send_item(BEN, "Ana", NEED, "insulin");
+        let backup = street.back_up(ANA);
+        street.send_item(BEN, "Ana", NO_NEED, "");
+        later.iter().for_each(|words| _ = street.send_item(BEN, "Ana", NEED, words));
+        for backup in [street.back_up(ANA), backup] {
+            street.restore(ANA, backup);
+            street.start(ANA);
+            street.run_s(30);
+            street.send_item(BEN, "Ana", SAFE, "");
+            assert_eq!((needs(&mut street), street.relative(ANA, "Ben").is_safe), (json!(later), true));
+            assert_eq!(street.relative(BEN, "Ana").our_needs.len(), later.len());
+        }
+    }
+}
+
+#[test]
+fn his_own_restore_ends_no_need_that_his_backup_lacks() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", NO_NEED, "");
+    let backup = street.back_up(BEN);
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    street.restore(BEN, backup);
+    street.start(BEN);
+    street.run_s(30);
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert_eq!(needs(&mut street), json!(["insulin"]));
+}

@@ -78,7 +78,8 @@ fn only_what_ben_sends_changes_how_he_is() {
                         (needs, standing, to_repeat) = (0, Vec::new(), Vec::new());
                     } else if item != Item::Ask {
                         erased.retain(|words| !to_repeat.contains(words));
-                        needs += std::mem::take(&mut to_repeat).len() + usize::from(item == NEED);
+                        to_repeat.clear();
+                        needs += usize::from(item == NEED);
                         standing.extend((item == NEED).then(|| words.clone()));
                     }
                     is_safe = [SAFE, NO_NEED].contains(&item);
