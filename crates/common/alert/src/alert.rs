@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Area, LARGEST_BYTES};
+use crate::{Area, LARGEST_BYTES, Source};
 
 /// A longer emergency is kept current by updates, which show that somebody still means it.
 pub const LONGEST_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
@@ -46,57 +46,6 @@ pub struct Extras {
     /// The date that it first had, if this is only its signer's new date for it.
     #[serde(skip)]
     pub first_dated_s: Option<u32>,
-}
-
-/// The CAP message that a thread carries. An alerter reads this who has never had the file, or has forgotten it in a restore.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Source {
-    /// Digests of its name, and of those of the messages that it has replaced, the latest first.
-    pub name: [u8; 6],
-    pub references: Vec<[u8; 6]>,
-    /// Unix time.
-    pub sent_s: u32,
-    /// Digests of its areas' names, of their shapes, and of its texts. A Cancel has none of its texts.
-    pub places: Option<[u8; 8]>,
-    pub shapes: Option<[u8; 8]>,
-    pub texts: Option<[u8; 8]>,
-    /// How many of its blocks had yet to take effect.
-    pub early_blocks: u8,
-}
-
-impl Source {
-    /// For a version that an alerter has made with no file. It names its own message twice, as no file does.
-    pub fn amended(mut self) -> Self {
-        if !self.is_amended() {
-            self.references.extend([self.name; 2]);
-        }
-        self
-    }
-
-    pub fn is_amended(&self) -> bool {
-        self.references.ends_with(&[self.name; 2])
-    }
-
-    /// Whether this file, in whatever thread, replaces the one that `other` stands for.
-    pub fn replaces(&self, other: &Self) -> bool {
-        self.references.contains(&other.name)
-            && self.sent_s >= other.sent_s
-            && self.outdates(other)
-            && !self.amends(other)
-    }
-
-    fn amends(&self, other: &Self) -> bool {
-        let file = |it: &Self| (it.name, it.sent_s, it.early_blocks);
-        self.is_amended() && file(self) == file(other)
-    }
-
-    /// Whether `other` stands for nothing but an earlier file. A reference counts before a date, which may be wrong.
-    pub(crate) fn outdates(&self, other: &Self) -> bool {
-        let refers = |from: &Self, to: &Self| from.name != to.name && from.references.contains(&to.name);
-        !other.is_amended()
-            && !refers(other, self)
-            && (self.amends(other) || refers(self, other) || self.sent_s > other.sent_s)
-    }
 }
 
 /// For some whom a thread no longer warns, the warning has not ended, but goes on in another line.

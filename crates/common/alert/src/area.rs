@@ -2,8 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use harbor_region::NodeId;
+use harbor_region::{NodeId, NodeKind, Region};
 use serde::{Deserialize, Serialize};
+
+pub type Nodes = BTreeSet<NodeId>;
+
+/// The nodes that can be warned. A revoked one can, as residents keep it as their home.
+pub fn warnable(region: &Region) -> impl Iterator<Item = NodeId> {
+    region.node_ids().filter(|&node| region.node(node).kind != NodeKind::Relay && !region.is_guest(node))
+}
 
 /// Runs of node numbers, each as its first and its last. With none, it is the whole region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +23,10 @@ impl Area {
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.is_region() || self.0.iter().any(|&[first, last]| (first.into()..=last.into()).contains(&node.0))
+    }
+
+    pub fn among(&self, nodes: &Nodes) -> Nodes {
+        nodes.iter().copied().filter(|&node| self.contains(node)).collect()
     }
 
     /// Those of its listed nodes that `other` lacks, if there are any.

@@ -54,28 +54,9 @@ impl<T> Ledger<T> {
 
     pub fn admits(&self, alert: &Signed) -> bool {
         self.rival(alert.thread).is_none_or(|(rival, _)| match rival.thread == alert.thread {
-            true => rank(rival) < rank(alert),
+            true => rival.rank() < alert.rank(),
             false => worth(rival) < worth(alert),
         })
-    }
-
-    /// Whether `new` is a later version of the line of `old`. Either may be outside the ledger.
-    ///
-    /// Alerters who are cut off from each other may open an incident's files in any order. So a version yields to all others,
-    /// whenever it was signed, if one that `counts` carries a later file.
-    pub fn replaces(&self, new: &Signed, old: &Signed, counts: impl Fn(&Signed) -> bool) -> bool {
-        let is_outdated = |version: &Signed| {
-            let Some(own) = version.alert().extras.source else { return false };
-            let all = self
-                .iter()
-                .map(|(it, _)| it)
-                .chain([new, old])
-                .filter(|it| it.line == new.line && counts(it));
-            all.filter_map(|it| it.alert().extras.source).any(|it| it.outdates(&own))
-        };
-        new.line == old.line
-            && new.id != old.id
-            && (!is_outdated(new), rank(new)) > (!is_outdated(old), rank(old))
     }
 
     /// Takes an alert that it [admits](Self::admits), and returns the one that this displaces.
@@ -107,10 +88,5 @@ impl<T> Ledger<T> {
 
 /// Among threads. A revision is kept for at least as long as what it replaces, so that is never worth more.
 fn worth(alert: &Signed) -> (u32, (u32, [u8; 6])) {
-    (alert.issued_s.saturating_add(alert.kept_s), rank(alert))
-}
-
-/// Within a line.
-fn rank(alert: &Signed) -> (u32, [u8; 6]) {
-    (alert.issued_s, alert.id.0)
+    (alert.issued_s.saturating_add(alert.kept_s), alert.rank())
 }

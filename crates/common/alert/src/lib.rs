@@ -2,13 +2,20 @@
 //!
 //! An [`Alert`] begins a [`Line`], or updates or cancels one. Nodes and apps each keep the latest [`Signed`] alert
 //! of each [`Thread`] in a [`Ledger`].
+//! Where alerts carry CAP messages, a [`Ruling`] says what the others leave of each.
 
 mod alert;
 mod area;
+mod incident;
 mod ledger;
+mod rulings;
 mod signed;
+mod source;
 
-pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Source, Warning, Wording};
-pub use area::Area;
+pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Warning, Wording};
+pub use area::{Area, Nodes, warnable};
+pub use incident::{Digest, Id, Incident, Message, Name};
 pub use ledger::{Ledger, Line, MOST_CURRENT, THREADS_EACH, Thread};
+pub use rulings::Ruling;
 pub use signed::{LARGEST_BYTES, Signed};
+pub use source::{Dossier, Ending, Messages, Source, Version};

@@ -5,7 +5,7 @@ use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKe
 use harbor_bundle::ResidentKey;
 use harbor_bundle::app::BulletinId;
 
-use crate::{Alert, AlertError, LONGEST_LIFETIME, Line, Thread, Warning};
+use crate::{Alert, AlertError, Dossier, LONGEST_LIFETIME, Line, Thread, Version, Warning};
 
 /// An alert has the first unless it has [`crate::Extras`], and the last if those name an origin or a first date.
 const VERSIONS: [u8; 3] = [1, 2, 3];
@@ -22,6 +22,8 @@ pub struct Signed {
     pub line: Line,
     pub issued_s: u32,
     pub kept_s: u32,
+    /// What its dossier says that it replaces, if it has one.
+    replaced: Option<Vec<Version>>,
 }
 
 impl Warning {
@@ -66,7 +68,26 @@ impl Signed {
         let thread = Thread { key, begun_s: issued_s - revises_s };
         let line =
             Line { origin: alert.extras.origin.unwrap_or(Line::origin_of(&key)), begun_s: thread.begun_s };
-        Ok(Self { id: BulletinId::of(&bytes), bytes, thread, line, issued_s, kept_s })
+        let replaced = alert.extras.source.and_then(|it| it.dossier()).map(|it| it.replaced);
+        Ok(Self { id: BulletinId::of(&bytes), bytes, thread, line, issued_s, kept_s, replaced })
+    }
+
+    /// By when it was signed.
+    pub fn rank(&self) -> (u32, [u8; 6]) {
+        (self.issued_s, self.id.0)
+    }
+
+    /// Alerters who are cut off from each other may give one line to files for different parts of its area. So an alert
+    /// with a dossier replaces only what that names, and [rulings](crate::Ruling) settle the rest.
+    pub fn replaces(&self, old: &Self) -> bool {
+        let names = |all: &Vec<Version>| {
+            self.thread == old.thread || all.iter().any(|it| it.covers(&Version::of(old)))
+        };
+        self.rank() > old.rank() && self.replaced.as_ref().map_or(self.line == old.line, names)
+    }
+
+    pub fn may_end_others(&self) -> bool {
+        self.issued_s > self.thread.begun_s || self.dossier().is_some_and(|it| it.may_end_others())
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -75,6 +96,10 @@ impl Signed {
 
     pub fn alert(&self) -> Alert {
         self.parts().0
+    }
+
+    pub fn dossier(&self) -> Option<Dossier> {
+        self.alert().extras.source?.dossier()
     }
 
     pub fn parts(&self) -> (Alert, &[u8; SIGNATURE_LENGTH]) {

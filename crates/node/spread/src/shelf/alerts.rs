@@ -1,10 +1,11 @@
 //! The alerts that this node holds, and each key's allowance of the air.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Ledger, Line, Signed};
+use harbor_alert::{Ledger, Signed};
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
@@ -95,17 +96,13 @@ impl Alerts {
         self.left = self.keys.keys().filter_map(|&key| Some((key, plan.alerter_left_s(&key.0)?))).collect();
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
-        revoked.iter().for_each(|(alert, _)| self.review(alert.line));
+        self.review();
     }
 
-    fn review(&mut self, line: Line) {
-        let versions = || self.ledger.iter().map(|(it, _)| it).filter(|it| it.line == line);
-        let head = versions()
-            .find(|old| !versions().any(|new| self.ledger.replaces(new, old, |_| true)))
-            .map(|it| it.id);
-        for (alert, held) in self.ledger.iter_mut().filter(|(it, _)| it.line == line) {
-            held.is_replaced = Some(alert.id) != head;
-        }
+    fn review(&mut self) {
+        let all = || self.ledger.iter().map(|(it, _)| it);
+        let verdicts = Vec::from_iter(all().map(|old| all().any(|new| new.replaces(old))));
+        self.ledger.iter_mut().zip(verdicts).for_each(|((_, held), it)| held.is_replaced = it);
     }
 
     pub fn lists(&self, alerter: &ResidentKey) -> bool {
@@ -153,10 +150,14 @@ impl Alerts {
         self.ledger.iter().map(|(_, held)| held).filter(move |held| now < held.expires_at)
     }
 
-    /// With their ages. Those that another key has replaced come last, so that they sound in no app.
+    /// With their ages. Each comes after any alert or CAP message that has replaced it, so that it sounds in no app.
     pub fn live_signed(&self, now: Instant, clocks: &Clocks) -> impl Iterator<Item = (&Signed, Ages)> {
         let mut live = Vec::from_iter(self.ledger.iter().filter(|(_, held)| now < held.expires_at));
-        live.sort_by_key(|(_, held)| held.is_replaced);
+        live.sort_by_cached_key(|(signed, held)| {
+            let alert = signed.alert();
+            let source = alert.extras.source.filter(|_| alert.warning.is_some());
+            (held.is_replaced, source.map(|it| Reverse((it.sent_s, signed.issued_s - signed.thread.begun_s))))
+        });
         live.into_iter().map(move |(alert, held)| (alert, held.ages(now, alert, clocks)))
     }
 
@@ -191,10 +192,9 @@ impl Alerts {
             self.saved_at = now;
         }
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
-        let (line, held) =
-            (alert.line, Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false });
+        let held = Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false };
         let displaced = self.ledger.insert(alert, held);
-        self.review(line);
+        self.review();
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));
         Ok(())
     }

@@ -197,9 +197,12 @@ impl Spread {
         is_age_whole: bool,
     ) -> Result<Option<Duration>, Rejection> {
         let signed = self.shelf.alerts.open(alert)?;
-        let (signer, is_revision) = (signed.thread.key, signed.issued_s > signed.thread.begun_s);
-        if !self.shelf.alerts.lists(sender) || signer != *sender && !is_revision {
+        let signer = signed.thread.key;
+        if !self.shelf.alerts.lists(sender) || signer != *sender && !signed.may_end_others() {
             return Err(Rejection::Forged);
+        }
+        if self.shelf.alerts.is_begun_too_late(&signed) {
+            return Err(Rejection::Stale);
         }
         if !self.shelf.alerts.admits(&signed) {
             let is_known = self.shelf.alerts.has_thread_of(&signed);

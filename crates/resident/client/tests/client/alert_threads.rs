@@ -96,10 +96,10 @@ fn one_who_is_dropped_from_the_area_is_told_once_that_it_is_over() {
     let [update, further, end] =
         revisions.map(|it| desk.issue_alert(START, Some(first.issued_s), it).unwrap());
     hand(&mut ana, START, &[&first]);
-    ana.mark_alert_read(first.id);
+    ana.mark_alert_read(START, first.id);
     hand(&mut ana, START, &[&update, &further]);
     assert_eq!(news(&ana, START), [(Cancelled, "Leave both towns".into())]);
-    ana.mark_alert_read(further.id);
+    ana.mark_alert_read(START, further.id);
     hand(&mut ana, START, &[&end]);
     assert_eq!(news(&ana, START), []);
 }
@@ -161,7 +161,7 @@ fn is_news_again(ages: [Duration; 2]) -> bool {
     for (alert, age) in [&first, &again].into_iter().zip(ages) {
         let bulletin = Bulletin::Alert { signed: alert.bytes().clone(), age, oldest: None };
         ana.handle_packet(now, ToApp::Bulletin(bulletin)).expect("it is attached");
-        ana.mark_alert_read(first.id);
+        ana.mark_alert_read(START, first.id);
     }
     !news(&ana, now).is_empty()
 }
@@ -247,7 +247,7 @@ fn an_alert_that_is_only_dated_anew_sounds_no_second_time() {
     let (now, offers) = attach(&mut desk, now, 0, START + DAY);
     let (again, mut ana) = (&offers[0].0, app(2, Default::default(), &[DESK]));
     assert_eq!(hand(&mut ana, START, &[&first]), 1);
-    ana.mark_alert_read(first.id);
+    ana.mark_alert_read(START, first.id);
     assert_eq!((hand(&mut ana, START, &[again]), news(&ana, START)), (0, vec![]));
     assert_eq!(Vec::from_iter(ana.alerts(START).map(|it| it.signed.id)), [again.id]);
 
@@ -281,7 +281,7 @@ fn split(desk: &mut Client) -> [Signed; 3] {
     let sequel = Sequel { area, begun_s, issued_s: begun_s, expires_s: begun_s + 3600 };
     let theirs = desk.issue_alert_with(
         START,
-        Some(both.issued_s),
+        Some((both.issued_s, both.id)),
         near(&[1], "Go south"),
         Extras { sequels: vec![sequel], ..Extras::default() },
         None,
@@ -292,7 +292,7 @@ fn split(desk: &mut Client) -> [Signed; 3] {
 fn reader_of(alert: &Signed) -> Client {
     let mut ana = app(2, Default::default(), &[DESK]);
     hand(&mut ana, START, &[alert]);
-    ana.mark_alert_read(alert.id);
+    ana.mark_alert_read(START, alert.id);
     ana
 }
 
@@ -383,7 +383,7 @@ fn a_whole_age_keeps_an_alert_in_force_for_its_lifetime_where_a_device_and_its_g
     let (mut ana, now) = device(2, Default::default(), START + 4 * DAY);
     let (now, _) = attach(&mut ana, now, 0, START + 4 * DAY);
     assert_eq!(hand(&mut ana, now, &[&alert]), 0);
-    ana.mark_alert_read(alert.id);
+    ana.mark_alert_read(START, alert.id);
     assert_eq!([(); 2].map(|()| hand_aged(&mut ana, now, &alert, HOUR / 2)), [1, 0]);
 
     let (ana, now) = device(2, ana.into_parts().1, START + 4 * DAY + HOUR / 4);
@@ -434,7 +434,7 @@ fn a_cancellation_that_is_dated_anew_twice_is_news_once() {
     let end = desk.issue_alert(now, Some(first.issued_s), None).unwrap();
     let mut ana = reader_of(&first);
     hand(&mut ana, START, &[&end]);
-    ana.mark_alert_read(end.id);
+    ana.mark_alert_read(START, end.id);
     let (now, _) = attach(&mut desk, now, 0, START + HOUR);
     let (_, offers) = attach(&mut desk, now, 0, START + DAY);
     hand(&mut ana, START, &[&offers[0].0]);

@@ -1,9 +1,9 @@
 //! Showing alerts, and issuing them.
 
-use harbor_alert::{Extras, Warning};
+use harbor_alert::Warning;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
-use harbor_client::{AlertStanding, KnownAlert, Term};
+use harbor_client::{AlertStanding, KnownAlert};
 
 use super::{Engine, area};
 use crate::api::{Alert, AlertDraft, AlertState, Cause, Problem, Wording};
@@ -16,11 +16,11 @@ const REPEAT_S: u64 = 60;
 impl Engine {
     pub(super) fn issue_alert(&mut self, draft: AlertDraft) -> Result<Option<Alert>, Problem> {
         let (now, (client, _)) = (self.now, self.resident()?);
-        let line = draft.thread.and_then(|thread| client.line_begun_at(thread));
-        if client
-            .alerts(now)
-            .any(|it| Some(it.signed.line) == line && it.standing == AlertStanding::Cancelled)
-        {
+        let is_meant = |it: &KnownAlert| {
+            Some(it.number) == draft.thread
+                && client.line_begun_at(it.signed.line.begun_s) == Some(it.signed.line)
+        };
+        if client.alerts(now).any(|it| is_meant(&it) && it.standing == AlertStanding::Cancelled) {
             return Err(Problem::invalid("this alert has been cancelled; to warn again, issue a new one"));
         }
         self.sign_alert(draft.thread, Some(self.warning_of(draft)?))
@@ -45,39 +45,27 @@ impl Engine {
         let now = self.now;
         let (wall_s, (client, _)) = ((self.reading.wall - Instant::ZERO).as_secs(), self.resident()?);
         // The app's own time stands still while it is closed, and the wall clock may have been set, so both must agree.
-        let is_same = |KnownAlert { signed, standing, age, .. }: &KnownAlert| {
+        let is_same = |KnownAlert { signed, number, standing, age, .. }: &KnownAlert| {
             signed.thread.key == client.card().key
-                && thread.is_none_or(|thread| thread == signed.thread.begun_s)
+                && thread.is_none_or(|thread| thread == *number)
                 && wall_s.abs_diff(signed.issued_s.into()).max(age.as_secs()) < REPEAT_S
                 && *standing != AlertStanding::Expired
                 && signed.alert().warning == warning
         };
         let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
-        match repeated {
-            Some(id) => Ok(self.alert_with(id)),
-            None => {
-                for twin in thread.map(|thread| client.twins_of(now, thread)).unwrap_or_default() {
-                    self.sign_new_alert(Some(twin), warning.clone(), Extras::default(), None)?;
-                }
-                self.sign_new_alert(thread, warning, Extras::default(), None)
-            }
+        if let Some(id) = repeated {
+            return Ok(self.alert_with(id));
         }
-    }
-
-    pub(super) fn sign_new_alert(
-        &mut self,
-        thread: Option<u32>,
-        warning: Option<Warning>,
-        extras: Extras,
-        term: Option<Term>,
-    ) -> Result<Option<Alert>, Problem> {
         self.take_back_identity()?;
-        let now = self.now;
-        let id = self.resident()?.0.issue_alert_with(now, thread, warning, extras, term)?.id;
+        let (client, _) = self.resident()?;
+        for twin in thread.map(|thread| client.twins_of(now, thread)).unwrap_or_default() {
+            client.issue_alert(now, Some(twin), warning.clone())?;
+        }
+        let id = client.issue_alert(now, thread, warning)?.id;
         Ok(self.alert_with(id))
     }
 
-    fn alert_with(&self, id: BulletinId) -> Option<Alert> {
+    pub(super) fn alert_with(&self, id: BulletinId) -> Option<Alert> {
         self.alerts().into_iter().find(|alert| alert.id == hex::encode(id.0))
     }
 
@@ -85,7 +73,10 @@ impl Engine {
         let now = self.now;
         let (client, _) = self.resident()?;
         let found = client.alerts(now).map(|alert| alert.signed.id).find(|known| hex::encode(known.0) == id);
-        client.mark_alert_read(found.ok_or_else(|| Problem::new(Cause::NotFound, "there is no such alert"))?);
+        client.mark_alert_read(
+            now,
+            found.ok_or_else(|| Problem::new(Cause::NotFound, "there is no such alert"))?,
+        );
         Ok(())
     }
 
@@ -101,8 +92,7 @@ impl Engine {
                 None => shown.push(alert),
             }
         }
-        let stands = |alert: &&KnownAlert| !(is_reader && shown.iter().any(|it| it.has_overtaken(alert)));
-        self.describe_alerts(shown.iter().filter(stands).cloned())
+        self.describe_alerts(shown.into_iter())
     }
 
     pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {
@@ -112,6 +102,7 @@ impl Engine {
         let wall_s = (self.reading.wall - Instant::ZERO).as_secs();
         let describe = |KnownAlert {
                             signed,
+                            number,
                             standing,
                             last_warning,
                             age,
@@ -140,7 +131,7 @@ impl Engine {
                 region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
             Some(Alert {
                 id: hex::encode(signed.id.0),
-                thread: signed.thread.begun_s,
+                thread: number,
                 from: signer.map(|alerter| alerter.name.clone()),
                 state,
                 issued_s: signed.issued_s,

@@ -115,8 +115,7 @@ impl Region {
 
     /// The nodes that an alert's area may hold. Residents keep a revoked one as their home.
     pub fn warnable(&self) -> impl Iterator<Item = NodeId> {
-        let region = &self.plan.region;
-        region.node_ids().filter(|&node| region.node(node).kind != NodeKind::Relay && !region.is_guest(node))
+        harbor_alert::warnable(&self.plan.region)
     }
 
     pub fn warnable_named(&self, name: &str) -> Result<NodeId, Problem> {

@@ -16,8 +16,16 @@ pub fn issue(desk: &mut App, name: (&str, u32), refers_to: u32, blocks: &[(&str,
         .is_ok()
 }
 
+fn file(name: (&str, u32), refers_to: u32, blocks: &[(&str, Outline)]) -> Base64 {
+    file_referring_to(name, &[refers_to], blocks)
+}
+
 /// Message `n` is sent `n` minutes past seven.
-fn file((kind, number): (&str, u32), refers_to: u32, blocks: &[(&str, Outline)]) -> Base64 {
+pub fn file_referring_to(
+    (kind, number): (&str, u32),
+    references: &[u32],
+    blocks: &[(&str, Outline)],
+) -> Base64 {
     let sent = |number| format!("2027-01-15T07:{number:02}:00-00:00");
     let block = |&(words, [west, east, south, north]): &(&str, Outline)| {
         let corners = [[west, south], [east, south], [east, north], [west, north], [west, south]];
@@ -30,9 +38,9 @@ fn file((kind, number): (&str, u32), refers_to: u32, blocks: &[(&str, Outline)])
     let file = format!(
         "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{number}</identifier><sender>office</sender>\
          <sent>{}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>\
-         <references>office,{refers_to},{}</references>{}</alert>",
+         <references>{}</references>{}</alert>",
         sent(number),
-        sent(refers_to),
+        String::from_iter(references.iter().map(|&it| format!("office,{it},{} ", sent(it)))),
         String::from_iter(blocks.iter().map(block))
     );
     Base64(file.into())

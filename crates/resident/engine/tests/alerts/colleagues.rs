@@ -14,8 +14,7 @@ fn office() -> [App; 3] {
     plan.serial += 1;
     [maria, dev, ana].map(|mut app| {
         app.take(&plan);
-        app.attach(WALL);
-        app.engine.handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(plan.serial)))]);
+        app.catch_up();
         app
     })
 }
@@ -329,8 +328,7 @@ fn a_file_that_begins_its_own_thread_across_a_cut_yields_to_one_that_replaces_it
 }
 
 #[test]
-#[should_panic = "the south is warned again"]
-fn known_issue_a_colleague_hears_nothing_of_a_cancel_that_only_narrows_an_alert() {
+fn a_colleague_hears_of_a_cancel_that_only_narrows_an_alert() {
     let mut apps = office();
     assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
     assert!(issue(&mut apps[0], ("Cancel", 3), 1, &[("Clear", SOUTH)]));

@@ -7,6 +7,8 @@ mod cap_clocks;
 mod cap_incidents;
 #[cfg(feature = "cap")]
 mod colleagues;
+#[cfg(feature = "cap")]
+mod random_incidents;
 
 use std::time::Duration;
 
@@ -67,6 +69,14 @@ impl App {
 
     fn attach(&mut self, unix: Instant) {
         self.attach_to(GatewayClock { unix, run: 1, uptime: Instant::ZERO });
+    }
+
+    /// Attaches to a gateway that has nothing newer.
+    #[cfg(feature = "cap")]
+    fn catch_up(&mut self) {
+        self.attach(WALL);
+        let serial = ToApp::Bulletin(Bulletin::PlanSerial(self.plan.serial));
+        self.engine.handle_traffic(NOW, [Traffic::Packet(serial)]);
     }
 
     fn attach_to(&mut self, clock: GatewayClock) {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use harbor_alert::{
-    Alert, AlertError, Extras, LONGEST_LIFETIME, Line, MOST_CURRENT, Signed, Source, Thread, Warning,
+    Alert, AlertError, Extras, LONGEST_LIFETIME, Line, MOST_CURRENT, Signed, Source, Warning,
 };
 use harbor_bundle::Instant;
-use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
+use harbor_bundle::app::{BulletinId, BulletinRequest, GatewayClock, ToNode};
 
 use super::{Note, Term, last_warning, seconds, sequels, unix};
 use crate::client::Client;
@@ -18,51 +18,74 @@ fn unix_s(time: Instant) -> u32 {
 }
 
 fn redating(signed: &Signed) -> Extras {
-    Extras { first_dated_s: Some(signed.alert().first_dated_s()), ..Extras::default() }
+    let alert = signed.alert();
+    Extras { first_dated_s: Some(alert.first_dated_s()), source: alert.extras.source, ..Extras::default() }
+}
+
+/// The version that a new one revises.
+#[derive(Clone, Copy)]
+struct Follows<'a> {
+    earlier: &'a Signed,
+    /// Otherwise the new one begins a line.
+    is_in_line: bool,
+}
+
+impl<'a> Follows<'a> {
+    fn own(earlier: &'a Signed) -> Option<Self> {
+        Some(Self { earlier, is_in_line: true })
+    }
 }
 
 impl<S: Storage> Client<S> {
-    /// Begins a line, or revises the one that any alerter began at that time. With no warning, it cancels that line.
+    /// Begins a line, or revises any alerter's alert that has this number. With no warning, it cancels that alert.
     pub fn issue_alert(
         &mut self,
         now: Instant,
-        begun_s: Option<u32>,
+        number: Option<u32>,
         warning: Option<Warning>,
     ) -> Result<Signed, Error> {
-        self.issue_alert_with(now, begun_s, warning, Extras::default(), None)
+        let revised = number.and_then(|number| Some((number, self.numbered(number)?.0.id)));
+        if self.is_alerter() && number.is_some() && revised.is_none() {
+            return Err(Error::UnknownAlert);
+        }
+        self.issue_alert_with(now, revised, warning, Extras::default(), None)
     }
 
     /// The same with sequels or a source, or for an alert whose lifetime was worked out from a `term`, so as to end at
-    /// a certain time whichever clock is right.
+    /// a certain time whichever clock is right. `revised` is an alert and the number that it had when it was chosen.
     pub fn issue_alert_with(
         &mut self,
         now: Instant,
-        begun_s: Option<u32>,
+        revised: Option<(u32, BulletinId)>,
         mut warning: Option<Warning>,
-        extras: Extras,
+        mut extras: Extras,
         mut term: Option<Term>,
     ) -> Result<Signed, Error> {
         if !self.is_alerter() {
             return Err(Error::NotAlerter);
         }
-        let earlier = begun_s.and_then(|begun_s| self.head(self.line_begun_at(begun_s)?));
-        if earlier.is_none() && (begun_s.is_some() || warning.is_none()) {
+        let (number, revised) = revised.unzip();
+        let earlier = self.alerts.ledger.iter().find(|(it, _)| Some(it.id) == revised);
+        if earlier.is_none() && (revised.is_some() || warning.is_none()) {
             return Err(Error::UnknownAlert);
         }
+        let was_test = earlier.and_then(|(signed, note)| last_warning(signed, note)).map(|it| it.is_test);
         if let Some(warning) = &warning {
-            let before = earlier.and_then(|(signed, note)| last_warning(signed, note));
-            if let Some(before) = before.filter(|before| before.is_test != warning.is_test) {
-                return Err(if before.is_test { Error::AlertIsDrill } else { Error::AlertIsReal });
+            if was_test == Some(!warning.is_test) {
+                return Err(if warning.is_test { Error::AlertIsReal } else { Error::AlertIsDrill });
             }
-            let others = self.own_alerts_in_force(now).filter(|thread| Some(thread.begun_s) != begun_s);
-            if others.count() >= MOST_CURRENT {
+            if self.own_alerts_in_force(now).filter(|&id| Some(id) != revised).count() >= MOST_CURRENT {
                 return Err(Error::TooManyAlerts);
             }
         }
-        let amended = || earlier.filter(|_| term.is_none())?.0.alert().extras.source.map(Source::amended);
-        let (doubt_s, source) =
-            (if term.is_some() { 0 } else { self.doubt_s(now) }, extras.source.or_else(amended));
-        let extras = Extras { doubt_s, source, ..extras };
+        // A key has one version of each line, and that is for the line's head.
+        let follows =
+            earlier.map(|(it, _)| Follows { earlier: it, is_in_line: number == Some(it.line.begun_s) });
+        if let Some(Follows { earlier, is_in_line }) = follows {
+            let is_test = was_test.or(earlier.dossier().map(|it| it.is_test)).unwrap_or(false);
+            extras.source = self.source_after(earlier, is_in_line, extras.source, is_test);
+        }
+        extras.doubt_s = if term.is_some() { 0 } else { self.doubt_s(now) };
         let advanced = term.and_then(|term| term.advanced(unix_s(self.alert_date(now))));
         if let Some((warning, (later, lifetime_s))) = warning.as_mut().zip(advanced) {
             (term, warning.lifetime_s) = (Some(later), lifetime_s);
@@ -76,7 +99,7 @@ impl<S: Storage> Client<S> {
             (Some(Term { end_s: None, .. }), Some((_, note))) if note.is_unsaved => note.term,
             (term, _) => term,
         };
-        let signed = self.sign_alert(date, start_s, begun_s, warning, extras)?;
+        let signed = self.sign_alert(date, start_s, follows, warning, extras)?;
         let moved_s = signed.issued_s - unix_s(date);
         self.keep_alert(now, signed.clone(), Note { term, moved_s, ..Note::own(now) });
         self.put_alerts();
@@ -93,9 +116,9 @@ impl<S: Storage> Client<S> {
         BulletinRequest::Issue { alert: signed.bytes().clone(), age, is_age_whole }
     }
 
-    fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
+    fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = BulletinId> {
         let own = self.alerts(now).filter(|alert| alert.signed.thread.key == self.card().key);
-        own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.thread)
+        own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.id)
     }
 
     /// The Unix time by the clock of the last gateway in this run.
@@ -132,19 +155,21 @@ impl<S: Storage> Client<S> {
         &self,
         date: Instant,
         start_s: Option<u32>,
-        begun_s: Option<u32>,
+        follows: Option<Follows>,
         warning: Option<Warning>,
         mut extras: Extras,
     ) -> Result<Signed, Error> {
         let (key, ledger) = (self.card().key, &self.alerts.ledger);
-        let earlier = begun_s.and_then(|begun_s| self.head(self.line_begun_at(begun_s)?));
-        let date_s = unix_s(date);
+        let earlier = follows.filter(|it| it.is_in_line).map(|it| it.earlier);
+        let begun_s = earlier.map(|it| it.line.begun_s);
         // The version that holds may not be the last that was signed.
         let is_version = |it: &&Signed| {
-            earlier.is_some_and(|(head, _)| head.id == it.id || head.line == it.line && self.is_valid(it))
+            follows.is_some_and(|Follows { earlier, .. }| {
+                earlier.id == it.id || earlier.line == it.line && self.is_valid(it)
+            })
         };
         let versions = ledger.iter().map(|(it, _)| it).filter(is_version);
-        let mut issued_s = versions.map(|it| it.issued_s.saturating_add(1)).fold(date_s, u32::max);
+        let mut issued_s = versions.map(|it| it.issued_s.saturating_add(1)).fold(unix_s(date), u32::max);
         let is_taken = |at_s| {
             ledger
                 .iter()
@@ -155,17 +180,17 @@ impl<S: Storage> Client<S> {
             issued_s += 1;
         }
         // This app may have forgotten a version that lasts longer, and its clock can't prove that any has ended.
+        let may_end_others =
+            extras.source.as_ref().and_then(Source::dossier).is_some_and(|it| it.may_end_others());
         let kept_s = match (&warning, begun_s) {
-            (Some(warning), None) => warning.lifetime_s,
+            (Some(warning), None) if !may_end_others => warning.lifetime_s,
             _ => LONGEST_LIFETIME.as_secs() as u32,
         };
         let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
-        let inherited = earlier.map(|(earlier, _)| earlier.alert().extras).unwrap_or_default();
+        let inherited = earlier.map(|earlier| earlier.alert().extras.sequels).unwrap_or_default();
         extras.lead_s = start_s.map_or(0, |start_s| issued_s.saturating_sub(start_s));
-        extras.source = extras.source.or(inherited.source);
-        extras.origin = earlier.map(|(it, _)| it.line.origin).filter(|&it| it != Line::origin_of(&key));
-        extras.sequels =
-            sequels::merge(inherited.sequels, extras.sequels, warning.as_ref().map(|it| &it.area));
+        extras.origin = earlier.map(|it| it.line.origin).filter(|&it| it != Line::origin_of(&key));
+        extras.sequels = sequels::merge(inherited, extras.sequels, warning.as_ref().map(|it| &it.area));
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras: Extras::default() };
         let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
         let bare = Extras { origin: extras.origin, ..Extras::default() };
@@ -201,7 +226,7 @@ impl<S: Storage> Client<S> {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
                 let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..redating(&signed) };
-                if let Ok(again) = self.sign_alert(date, None, Some(signed.thread.begun_s), warning, extras) {
+                if let Ok(again) = self.sign_alert(date, None, Follows::own(&signed), warning, extras) {
                     self.keep_alert(now, again, Note::own(heard));
                 }
             }
@@ -245,25 +270,39 @@ impl<S: Storage> Client<S> {
         let clock_s = unix_s(self.alert_date(now)).saturating_sub((now - heard).as_secs() as u32);
         let Some((term, lifetime_s)) = term.advanced(clock_s) else { return };
         let warning = signed.alert().warning.map(|warning| Warning { lifetime_s, ..warning });
-        let (date, begun_s) = (unix(term.date_s), Some(signed.thread.begun_s));
-        if let Ok(again) = self.sign_alert(date, Some(term.date_s), begun_s, warning, redating(signed)) {
+        let (date, follows) = (unix(term.date_s), Follows::own(signed));
+        if let Ok(again) = self.sign_alert(date, Some(term.date_s), follows, warning, redating(signed)) {
             self.keep_alert(now, again, Note { term: Some(term), ..Note::own(heard) });
         }
     }
 
-    /// The node may have lost its disk, or be on an island that has never had them. Where a colleague has replaced this
-    /// app's version, theirs goes instead, as the old one alone would sound again.
+    /// The node may have lost its disk, or be on an island that has never had them. Where a colleague has replaced or
+    /// narrowed this app's version, theirs goes first, as the old one alone would sound again.
     pub(in crate::client) fn offer_alerts(&mut self, now: Instant) {
         self.alerts.retry_at = None;
-        let offer = |(own, _): &(Signed, Note)| {
-            let (signed, note) = self.head(own.line)?;
+        let own =
+            Vec::from_iter(self.alerts.ledger.iter().filter(|(it, _)| it.thread.key == self.card().key));
+        let is_wanted = |(it, _): &&(Signed, Note)| {
+            let bears_on = |(own, _): &&(Signed, Note)| {
+                own.line == it.line
+                    || it.replaces(own)
+                    || self.is_narrowed(own) && self.are_of_one_incident(own, it)
+            };
+            // A dossier counts although its alert has been replaced.
+            own.iter().any(bears_on)
+                && (it.thread.key == self.card().key || it.may_end_others())
+                && self.is_valid(it)
+                && (!self.is_replaced(it) || it.dossier().is_some())
+        };
+        let offer = |(signed, note): &(Signed, Note)| {
             let by_date = self.true_time(now).map_or(Duration::ZERO, |time| time - unix(signed.issued_s));
             let age = (now - note.heard).max(by_date);
             let is_due = self.is_alerter() && (age < seconds(signed.kept_s) || note.is_unsaved);
             is_due.then(|| self.offer_of(now, signed, age))
         };
-        let own = self.alerts.ledger.iter().filter(|(signed, _)| signed.thread.key == self.card().key);
-        for request in Vec::from_iter(own.filter_map(offer)) {
+        let (ended, whole): (Vec<_>, Vec<_>) = (self.alerts.ledger.iter().filter(is_wanted))
+            .partition(|(it, _)| self.is_replaced(it) || self.is_narrowed(it));
+        for request in Vec::from_iter(whole.into_iter().chain(ended.into_iter().rev()).filter_map(offer)) {
             self.tell_node(ToNode::Bulletin(request));
         }
     }

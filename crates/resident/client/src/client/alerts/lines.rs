@@ -1,41 +1,13 @@
 //! Which version of an alert holds, when several alerters have signed one.
 
-use harbor_alert::{Line, Signed, Source};
+use harbor_alert::{Line, Signed};
 use harbor_bundle::Instant;
 
-use super::{AlertStanding, KnownAlert, Note};
+use super::{KnownAlert, Note, last_warning};
 use crate::Storage;
 use crate::client::Client;
 
 impl KnownAlert {
-    /// An alerter who is cut off may begin a line with a file that a colleague's has replaced. That colleague's app ends
-    /// it when it next runs, and a reader who has the later word does not wait for that.
-    pub fn has_overtaken(&self, other: &Self) -> bool {
-        let is_test = |it: &Self| it.last_warning.as_ref().map(|warning| warning.is_test);
-        let sources = || self.signed.alert().extras.source.zip(other.signed.alert().extras.source);
-        // A Cancel with another area may leave a part.
-        let is_whole = |new: &Source, old: &Source| {
-            new.texts.is_some()
-                || [(None, None), (old.shapes, old.places)].contains(&(new.shapes, new.places))
-        };
-        self.is_here
-            && self.standing != AlertStanding::Withdrawn
-            && other.standing.is_in_force()
-            && is_test(self) == is_test(other)
-            && sources().is_some_and(|(new, old)| {
-                new.replaces(&old) && is_whole(&new, &old) || self.is_revised_twin_of(other)
-            })
-    }
-
-    /// An alerter has revised this line with no file, and had not yet heard of that twin.
-    pub fn is_revised_twin_of(&self, other: &Self) -> bool {
-        let gist = |it: &Self, is_amended| {
-            let source = it.signed.alert().extras.source.filter(|it| it.is_amended() == is_amended)?;
-            Some((source.name, source.sent_s, source.early_blocks, it.last_warning.as_ref()?.area.clone()))
-        };
-        gist(self, true).is_some_and(|own| Some(own) == gist(other, false))
-    }
-
     /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.
     pub fn is_twin_of(&self, other: &Self) -> bool {
         let file = |it: &Self| it.signed.alert().extras.source.map(|it| (it.name, it.sent_s));
@@ -53,40 +25,75 @@ impl<S: Storage> Client<S> {
         self.alerts.signers().any(|key| key == signed.thread.key)
     }
 
-    pub(super) fn replaces(&self, new: &Signed, old: &Signed) -> bool {
-        self.alerts.ledger.replaces(new, old, |it| self.is_valid(it))
-    }
-
     /// A revoked key replaces nothing that a valid one has signed.
     pub(super) fn is_replaced(&self, signed: &Signed) -> bool {
-        let mut later = self.alerts.ledger.iter().filter(|(other, _)| self.replaces(other, signed));
+        let mut later = self.alerts.ledger.iter().filter(|(other, _)| other.replaces(signed));
         later.any(|(other, _)| self.is_valid(other) || !self.is_valid(signed))
     }
 
-    /// The version that holds.
+    /// Alerters who were cut off from each other may each have left one.
+    fn unreplaced(&self, line: Line) -> impl Iterator<Item = &(Signed, Note)> {
+        self.alerts.ledger.iter().filter(move |(it, _)| it.line == line && !self.is_replaced(it))
+    }
+
+    /// The version that the line's number means here.
     pub(super) fn head(&self, line: Line) -> Option<&(Signed, Note)> {
-        let versions = self.alerts.ledger.iter().filter(|(it, _)| it.line == line && !self.is_replaced(it));
-        versions.max_by_key(|(signed, _)| self.is_valid(signed))
+        self.foremost(self.unreplaced(line))
     }
 
-    /// This app's own warnings that would be in force, but for a colleague's version.
-    pub fn displaced_alerts(&self, now: Instant) -> impl Iterator<Item = KnownAlert> {
-        let own = self
-            .alerts
-            .ledger
-            .iter()
-            .filter(|(it, _)| it.thread.key == self.card().key && self.is_replaced(it));
-        own.map(move |(it, note)| self.describe_alert(now, it, note)).filter(|it| it.standing.is_in_force())
+    /// An alerter's own comes first, and for a reader the one that warns them or last did.
+    pub(super) fn foremost<'a>(
+        &self,
+        versions: impl Iterator<Item = &'a (Signed, Note)>,
+    ) -> Option<&'a (Signed, Note)> {
+        let weight = |(signed, note): &(Signed, Note)| {
+            let holds = self.holds(signed);
+            let is_mine = match self.is_alerter() {
+                true => [signed.thread.key == self.card().key && (holds || is_cancelled_by_hand(signed)); 2],
+                false => [self.warns_me(signed), self.has_warned_me(signed, note)],
+            };
+            (self.is_valid(signed), is_mine, holds, last_warning(signed, note).is_some(), signed.rank())
+        };
+        versions.max_by(|a, b| weight(a).cmp(&weight(b)))
     }
 
-    /// The numbers of the lines that say the same as this one, and so are revised with it.
-    pub fn twins_of(&self, now: Instant, begun_s: u32) -> Vec<u32> {
+    /// A version that holds beside its line's head is an alert of its own. Its number is its date, or the next second
+    /// that is free.
+    pub(super) fn number_of(&self, signed: &Signed) -> u32 {
+        let is_aside = |it: &Signed| {
+            self.head(it.line).is_some_and(|(head, _)| head.id != it.id)
+                && self.is_valid(it)
+                && !self.is_replaced(it)
+        };
+        if !is_aside(signed) {
+            return signed.line.begun_s;
+        }
+        let all = || self.alerts.ledger.iter().map(|(it, _)| it);
+        let (mut taken, mut number) = (Vec::from_iter(all().map(|it| it.line.begun_s)), 0);
+        for aside in all().take_while(|it| it.id != signed.id).filter(|it| is_aside(it)).chain([signed]) {
+            number = (aside.issued_s..=u32::MAX).find(|it| !taken.contains(it)).unwrap_or(0);
+            taken.push(number);
+        }
+        number
+    }
+
+    /// The alert that this app means by a number.
+    pub(super) fn numbered(&self, number: u32) -> Option<&(Signed, Note)> {
+        let is_it = |(it, _): &&(Signed, Note)| it.line.begun_s != number && self.number_of(it) == number;
+        match self.line_begun_at(number) {
+            Some(line) => self.head(line),
+            None => self.alerts.ledger.iter().find(is_it),
+        }
+    }
+
+    /// The numbers of the alerts that say the same as this one, and so are revised with it.
+    pub fn twins_of(&self, now: Instant, number: u32) -> Vec<u32> {
         let is_meant = |it: &KnownAlert| self.line_begun_at(it.signed.line.begun_s) == Some(it.signed.line);
         let (own, others): (Vec<_>, Vec<_>) =
-            self.alerts(now).filter(is_meant).partition(|it| it.signed.line.begun_s == begun_s);
+            self.alerts(now).filter(is_meant).partition(|it| it.number == number);
         let twins =
             others.iter().filter(|it| it.standing.is_in_force() && own.iter().any(|own| own.is_twin_of(it)));
-        twins.map(|it| it.signed.line.begun_s).collect()
+        twins.map(|it| it.number).collect()
     }
 
     /// A line's number is the second in which it began, so the plan's alerters take the seconds in turn.
@@ -102,4 +109,8 @@ impl<S: Storage> Client<S> {
         let only = all().next().filter(|first| all().all(|it| it.line == first.line));
         only.or_else(|| all().find(|it| it.thread.key == self.card().key)).map(|it| it.line)
     }
+}
+
+fn is_cancelled_by_hand(signed: &Signed) -> bool {
+    signed.alert().warning.is_none() && signed.dossier().is_some_and(|it| it.is_by_hand)
 }

@@ -1,6 +1,7 @@
 //! Alerts: checking and keeping those that come, and what each means for this resident.
 
 mod ages;
+mod incidents;
 mod issuing;
 mod lines;
 mod saving;
@@ -11,10 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Alert, Area, Ledger, Signed, Warning};
+use harbor_alert::{Alert, Area, Ledger, Ruling, Signed, Warning};
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, ToNode};
 use harbor_bundle::{Instant, ResidentKey};
-use harbor_region::Plan;
+use harbor_region::{NodeId, Plan};
 use serde::{Deserialize, Serialize};
 
 use self::ages::Hearing;
@@ -31,6 +32,8 @@ const DECLINED_PAUSE: Duration = Duration::from_secs(30);
 pub struct Alerts {
     plan: Option<Arc<Plan>>,
     ledger: Ledger<Note>,
+    /// They follow from the ledger and the plan.
+    rulings: Vec<Ruling>,
     /// When to offer this app's own alerts to the node again.
     pub retry_at: Option<Instant>,
     /// When a gateway last gave its Unix time in this run, and that time.
@@ -73,6 +76,8 @@ impl Note {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KnownAlert {
     pub signed: Signed,
+    /// Alerters name it by this. It is the second in which its line began, unless it holds beside another version.
+    pub number: u32,
     pub standing: AlertStanding,
     /// Its own, or the one that it cancels if this app had that.
     pub last_warning: Option<Warning>,
@@ -136,6 +141,7 @@ impl<S: Storage> Client<S> {
     pub fn set_alerters(&mut self, now: Instant, plan: Arc<Plan>) {
         let before = Vec::from_iter(self.alerts(now).filter(|alert| self.is_valid(&alert.signed)));
         let old = self.alerts.plan.replace(Arc::clone(&plan));
+        self.review_incidents();
         // This plan, or one that the app has missed, may have had nodes drop its alerts for a while.
         if old.as_ref().is_some_and(|old| old.serial != plan.serial) {
             self.offer_alerts(now);
@@ -169,12 +175,20 @@ impl<S: Storage> Client<S> {
                 || !self.is_valid(signed) && signed.alert().warning.is_none() && is_undone()
         };
         let latest = self.alerts.ledger.iter().filter(move |(signed, _)| !is_void(signed));
-        latest.map(move |(signed, note)| self.describe_alert(now, signed, note))
+        let ruled =
+            latest.filter_map(move |(it, note)| self.as_ruled(now, self.describe_alert(now, it, note), note));
+        // One that stood beside its line's head is listed only while it holds.
+        ruled.filter(|it| it.number == it.signed.line.begun_s || it.standing != AlertStanding::Cancelled)
     }
 
-    pub fn mark_alert_read(&mut self, id: BulletinId) {
-        let is_end =
-            self.alerts.ledger.iter().any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
+    pub fn mark_alert_read(&mut self, now: Instant, id: BulletinId) {
+        let is_cancelled = |it: KnownAlert| it.signed.id == id && it.standing == AlertStanding::Cancelled;
+        let is_end = self.alerts(now).any(is_cancelled)
+            || self
+                .alerts
+                .ledger
+                .iter()
+                .any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
         self.edit_alert(id, |note| (note.is_read, note.is_read_as_end) = (true, is_end));
     }
 
@@ -232,6 +246,7 @@ impl<S: Storage> Client<S> {
                 && now < note.heard + seconds(signed.kept_s)
                 && self.standing(now, signed, note).is_in_force()
                 && !self.is_replaced(signed)
+                && (!self.is_narrowed(signed) || self.warns_me(signed))
         });
         let (ids, events): (Vec<_>, Vec<_>) = due.map(|(it, _)| (it.id, Event::Alert(it.clone()))).unzip();
         self.alerts.unwritten.events.extend(events);
@@ -247,8 +262,14 @@ impl<S: Storage> Client<S> {
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
-        let head = self.head(signed.line).filter(|(head, _)| self.replaces(&signed, head));
-        if let Some((earlier, earlier_note)) = head.or(self.alerts.ledger.get(signed.thread)) {
+        let ended = self.alerts.ledger.iter().filter(|(it, _)| signed.replaces(it) && !self.is_replaced(it));
+        // It holds if a revocation undoes what has replaced it.
+        let hidden = || self.alerts.ledger.get(signed.thread).filter(|_| self.is_replaced(&signed));
+        let is_listed = |(it, note): &&(Signed, Note)| {
+            let alert = self.describe_alert(now, it, note);
+            !self.is_narrowed(it) || self.is_alerter() || !alert.is_here || self.has_warned_me(it, note)
+        };
+        if let Some((earlier, earlier_note)) = self.foremost(ended).or_else(hidden).filter(is_listed) {
             let had = self.describe_alert(now, earlier, earlier_note);
             let was_told = had.is_here && had.standing != AlertStanding::Expired;
             note.ended =
@@ -257,6 +278,10 @@ impl<S: Storage> Client<S> {
             let was_read = note.is_read;
             let is_over = self.describe_alert(now, &signed, &note).standing == AlertStanding::Cancelled;
             note.is_read |= is_over && had.standing == AlertStanding::Cancelled && had.is_read;
+            note.is_read |= is_over
+                && earlier_note.is_read_as_end
+                && self.is_narrowed(earlier)
+                && !self.warns_me(earlier);
             // Nor is it news that a warning stays as it is until its sequel comes.
             note.is_read |= had.is_read && self.sequel_for_me(&signed, &note).is_some();
             note.is_read_as_end |= note.is_read && !was_read;
@@ -265,6 +290,7 @@ impl<S: Storage> Client<S> {
         if let Some((displaced, _)) = self.alerts.ledger.insert(signed, note) {
             self.alerts.unwritten.add(displaced.id);
         }
+        self.review_incidents();
     }
 
     fn edit_alert(&mut self, id: BulletinId, edit: impl FnOnce(&mut Note)) {
@@ -274,9 +300,13 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// Whether it has the resident's home, or the node where they last attached.
+    /// The resident's home, and the node where they last attached.
+    fn own_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.away_at().into_iter().chain([self.card().home])
+    }
+
     fn is_in(&self, area: &Area) -> bool {
-        self.away_at().into_iter().chain([self.card().home]).any(|node| area.contains(node))
+        self.own_nodes().any(|node| area.contains(node))
     }
 
     /// The warning that this resident had, if the thread now warns only others, or nobody.
@@ -310,6 +340,7 @@ impl<S: Storage> Client<S> {
         let is_read = note.is_read && !(note.is_read_as_end && standing.is_in_force() && has_new_words());
         KnownAlert {
             signed: signed.clone(),
+            number: self.number_of(signed),
             standing,
             last_warning,
             age: now - note.heard,

@@ -28,8 +28,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn held_sequel(&self, of: &Signed, sequel: &Sequel) -> Option<&Signed> {
         let named = self.alerts.ledger.iter().filter(|(it, _)| it.line.begun_s == sequel.begun_s);
         let (named, _) = named.max_by_key(|(it, _)| it.thread.key == of.thread.key)?;
-        let (held, _) = self.head(named.line)?;
-        (held.issued_s >= sequel.issued_s).then_some(held)
+        let mut versions = self.alerts.ledger.iter().filter(|(it, _)| it.line == named.line);
+        let (come, _) = versions.find(|(it, _)| it.issued_s >= sequel.issued_s && self.is_valid(it))?;
+        Some(self.head(named.line).map_or(come, |(head, _)| head))
     }
 
     /// Makes each sequel that has come replace its old warning, so the resident is told even if it has ended since.

@@ -53,6 +53,12 @@ impl Cover {
         self.0.get(&node).into_iter().flatten().flat_map(|&[first, last]| first..=last).filter(is_in_reach)
     }
 
+    pub fn is_whole(&self, node: NodeId) -> bool {
+        // The first and the last cell in reach are in the middle of their rows.
+        let ends = [REACH_CELLS as u16, 2 * OWN_CELL - REACH_CELLS as u16];
+        self.0.get(&node).is_some_and(|runs| *runs == [ends])
+    }
+
     pub fn has(&self, node: NodeId, cell: u16) -> bool {
         self.0.get(&node).into_iter().flatten().any(|&[first, last]| (first..=last).contains(&cell))
     }

@@ -1,19 +1,15 @@
-//! The CAP messages that this app has read, and what each leaves of the others, in whatever order they came.
-//!
-//! Messages that references join are one *incident*. An office may split one by sending an update for each part of its
-//! area, so a message replaces all that it refers to, but a sibling only where both speak of the same place.
+//! The CAP messages that this app has read, and those that alerts tell it of.
 
 use std::collections::BTreeSet;
 
+use harbor_alert::{Digest, Id, Incident, Message, Nodes};
 use harbor_cap::Name;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::cover::{self, Cover, OWN_CELL};
+use super::times::narrow;
 use crate::api::{Alert, AlertState};
-
-pub type Nodes = BTreeSet<NodeId>;
-pub type Digest = [u8; 8];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
@@ -40,251 +36,134 @@ pub struct Record {
     /// When it can no longer be issued, if that is known.
     #[serde(default)]
     pub expires_s: Option<i64>,
-    /// This app knows of it only from the alert that carries it.
+    /// Release 0.5 knew of it only from the alert that carries it.
     #[serde(default)]
     pub is_recalled: bool,
     /// The alerts that it has been applied to, each as its thread and the digest of its file's name.
     #[serde(default)]
     pub seen: Option<Vec<(u32, [u8; 6])>>,
+    /// It had nothing to issue or to end when it was opened.
+    #[serde(default)]
+    pub was_idle: bool,
+    /// The nodes of its area that it was issued to with no words, and the Unix time until which the others' last.
+    #[serde(default)]
+    pub wordless: Nodes,
+    #[serde(default)]
+    pub worded_until_s: u32,
 }
 
-/// One incident's messages.
-pub struct Incident<'a>(Vec<&'a Record>);
+pub struct History {
+    pub read: Vec<Record>,
+    /// Those of the records, in the same order, and then those that alerts tell of.
+    messages: Vec<Message>,
+}
+
+/// A message that release 0.5 only recalled has its digest for an id, and any other id has a comma.
+fn id_of(id: &str) -> Id {
+    let hash = blake3::hash(id.as_bytes());
+    hex::FromHex::from_hex(id).unwrap_or_else(|_| std::array::from_fn(|place| hash.as_bytes()[place]))
+}
+
+/// As alerts have it.
+pub fn short(name: &Name) -> harbor_alert::Name {
+    harbor_alert::Name { id: id_of(&name.id), sent_s: name.sent_s.map(narrow) }
+}
 
 impl Record {
-    /// It may then have warned any of the ground near its nodes.
-    pub fn has_lost_outline(&self) -> bool {
-        self.is_recalled && self.shapes.is_some() && self.cover.is_none()
-    }
-
-    /// Whether these cancellations together leave nothing of this warning near the node.
-    fn is_lifted_at(&self, node: NodeId, cancellations: &[&Self]) -> bool {
-        let mut cells = Vec::from_iter(self.cover.iter().flat_map(|cover| cover.at(node)));
-        cells.extend(self.has_lost_outline().then(cover::all_cells).into_iter().flatten());
-        // With no outline, nothing is known to be warned but the node itself.
-        cells.extend(cells.is_empty().then_some(OWN_CELL));
-        let lifts = |later: &Self, cell| {
-            // The warning may have been issued everywhere, whatever it drew.
-            let is_same_outline = later.shapes.is_some() && later.shapes == self.shapes;
-            is_same_outline || later.cover.as_ref().is_none_or(|cover| cover.has(node, cell))
-        };
-        cells.into_iter().all(|cell| cancellations.iter().any(|later| lifts(later, cell)))
+    pub fn message(&self) -> Message {
+        // All that were issued in one thread are of one incident.
+        let thread = self.undated_thread().map(|it| Name { id: format!("thread,{it}"), sent_s: None });
+        let cover = self.cover.as_ref().filter(|_| self.is_cancellation);
+        let leaves_ground = |node: &NodeId| cover.is_some_and(|it| !it.is_whole(*node));
+        let edge = self.nodes.iter().flatten().copied().filter(leaves_ground);
+        Message {
+            name: short(&self.name),
+            references: self.references.iter().chain(&thread).map(short).collect(),
+            ancestors: Vec::new(),
+            is_test: self.is_test,
+            is_cancellation: self.is_cancellation,
+            places: self.places,
+            shapes: self.shapes,
+            nodes: self.nodes.clone(),
+            spared: edge.chain(self.wordless.iter().copied()).collect(),
+            worded_until_s: self.worded_until_s,
+        }
     }
 
     /// The thread of a message that release 0.3 or an earlier one issued. Those kept nothing else of it but its id.
     fn undated_thread(&self) -> Option<u32> {
         self.outcome.filter(|_| self.name.sent_s.is_none()).map(|(thread, _)| thread)
     }
-
-    fn ids(&self) -> impl Iterator<Item = &String> {
-        [&self.name].into_iter().chain(&self.references).map(|name| &name.id)
-    }
 }
 
-impl<'a> Incident<'a> {
-    /// A drill and a real alert are never of one incident.
-    pub fn of(message: &'a Record, known: &'a [Record]) -> Self {
-        let (mut members, mut ids) = (vec![message], BTreeSet::from_iter(message.ids()));
-        let mut others = Vec::from_iter(known.iter().filter(|other| other.is_test == message.is_test));
-        while let Some(place) = others.iter().position(|other| other.ids().any(|id| ids.contains(id))) {
-            let member = others.swap_remove(place);
-            ids.extend(member.ids());
-            if let Some(thread) = member.undated_thread() {
-                ids.extend(
-                    others.iter().filter(|it| it.undated_thread() == Some(thread)).map(|it| &it.name.id),
-                );
-            }
-            members.push(member);
-        }
-        Self(members)
+impl History {
+    pub fn new(read: Vec<Record>, told: &[Message]) -> Self {
+        Self { messages: read.iter().map(Record::message).chain(told.iter().cloned()).collect(), read }
     }
 
-    pub fn members(self) -> impl Iterator<Item = &'a Record> {
-        self.0.into_iter()
+    pub fn incident<'a>(&'a self, message: &'a Message) -> Incident<'a> {
+        Incident::of(message, &self.messages)
     }
 
-    /// Each thread, with the message that it carries now.
-    pub fn threads(&self) -> impl Iterator<Item = (u32, &'a Record)> {
-        let all = || self.0.iter().flat_map(|&record| record.threads.iter().map(move |&it| (it, record)));
-        let is_taken_over = move |(thread, issued_s)| all().any(|(it, _)| it.0 == thread && it.1 > issued_s);
-        all().filter(move |&(it, _)| !is_taken_over(it)).map(|((thread, _), record)| (thread, record))
+    pub fn read_of(&self, incident: &Incident) -> Vec<(&Record, &Message)> {
+        let is_member = |it: &Message| incident.members().any(|member| std::ptr::eq(member, it));
+        self.read.iter().zip(&self.messages).filter(|(_, it)| is_member(it)).collect()
     }
 
-    /// Whether the message refers to one that this app has not read.
-    pub fn lacks_reference_of(&self, message: &Record) -> bool {
-        message.references.iter().any(|name| self.0.iter().all(|it| it.name.id != name.id))
+    fn record_of(&self, message: &Message) -> Option<&Record> {
+        self.read.iter().zip(&self.messages).find(|(_, it)| it.name == message.name).map(|(record, _)| record)
+    }
+
+    /// It may then have warned any of the ground near its nodes.
+    pub fn lacks_outline_of(&self, message: &Message) -> bool {
+        message.shapes.is_some()
+            && self.record_of(message).is_none_or(|it| it.is_recalled && it.cover.is_none())
+    }
+
+    /// Those of these nodes at which no other message has replaced this one. Where this app has the outlines, it can
+    /// lift a warning near the edge of a cancellation, which a reader can't.
+    pub fn remains(&self, incident: &Incident, message: &Message, nodes: Nodes) -> Nodes {
+        let (mut nodes, cancellations) = incident.remains_but_for_outlines(message, nodes);
+        let cover_of = |message| self.record_of(message).and_then(|it| it.cover.as_ref());
+        let lifting = Vec::from_iter(cancellations.iter().copied().filter_map(cover_of));
+        let (warned, is_unknown) = (cover_of(message), self.lacks_outline_of(message));
+        let is_lifted = |node| {
+            let mut cells = Vec::from_iter(warned.iter().flat_map(|cover| cover.at(node)));
+            cells.extend(is_unknown.then(cover::all_cells).into_iter().flatten());
+            // With no outline, nothing is known to be warned but the node itself.
+            cells.extend(cells.is_empty().then_some(OWN_CELL));
+            cells.into_iter().all(|cell| lifting.iter().any(|cover| cover.has(node, cell)))
+        };
+        nodes.retain(|&node| !cancellations.iter().any(|it| it.covers(node)));
+        nodes.retain(|&node| lifting.is_empty() || !is_lifted(node));
+        nodes
+    }
+
+    /// The messages that a thread carries whose alert doesn't say so.
+    pub fn carried_in(&self, incident: &Incident, thread: u32) -> Vec<&Message> {
+        let date_s = |record: &Record| record.threads.iter().filter(|it| it.0 == thread).map(|it| it.1).max();
+        let read = self.read_of(incident);
+        let latest_s = read.iter().filter_map(|(record, _)| date_s(record)).max();
+        let latest = read.into_iter().filter(|(record, _)| latest_s.is_some() && date_s(record) == latest_s);
+        latest.map(|(_, message)| message).collect()
     }
 
     /// Whether an undated message may have replaced this one, or a cancellation of the same time have ended it.
     /// Any such was sent before the thread's latest alert was issued, and before the files that have acted on it since.
-    pub fn may_have_overtaken(&self, message: &Record, alert: &Alert) -> bool {
+    pub fn may_have_overtaken(&self, incident: &Incident, message: &Record, alert: &Alert) -> bool {
+        let read = Vec::from_iter(self.read_of(incident).into_iter().map(|(record, _)| record));
         let is_referred = |it: &&Record| message.references.iter().any(|name| name.id == it.name.id);
-        let undated = || self.0.iter().filter(|it| it.undated_thread() == Some(alert.thread));
+        let undated = || read.iter().filter(|it| it.undated_thread() == Some(alert.thread));
         let has_acted = |it: &&&Record| it.threads.iter().chain(&it.outcome).any(|it| it.0 == alert.thread);
-        let since = self.0.iter().filter(has_acted).filter_map(|it| it.name.sent_s);
+        let since = read.iter().filter(has_acted).filter_map(|it| it.name.sent_s);
         let latest_s = since.fold(alert.issued_s.into(), i64::min);
         undated().any(is_referred)
             && (alert.state == AlertState::Cancelled || !undated().all(is_referred))
             && message.name.sent_s <= Some(latest_s)
-    }
-
-    /// Those of these nodes at which no other message has replaced this one.
-    pub fn remains(&self, message: &Record, mut nodes: Nodes) -> Nodes {
-        let mut cancellations = Vec::new();
-        for &later in self.0.iter().filter(|other| other.name != message.name) {
-            let is_sibling = later.name.sent_s > message.name.sent_s;
-            let is_same = |theirs: Option<Digest>, ours| theirs.is_none() || theirs == ours;
-            let speaks_of_it = is_same(later.places, message.places)
-                || later.shapes.is_some() && later.shapes == message.shapes;
-            let drawn = later.nodes.as_ref();
-            if self.refers(later, message) {
-                if later.is_cancellation { cancellations.push(later) } else { nodes.clear() }
-            } else if let Some(area) = drawn.filter(|_| is_sibling && (speaks_of_it || later.is_cancellation))
-            {
-                // Two shores may share the gateways between them.
-                let own = message.nodes.as_ref().unwrap_or(&nodes);
-                if area.is_subset(own) || area.is_superset(own) {
-                    match later.is_cancellation {
-                        true => cancellations.push(later),
-                        false => nodes.retain(|node| !area.contains(node)),
-                    }
-                }
-            } else if later.is_cancellation && later.places.is_none() {
-                if is_sibling && self.has_carried_on(message, later) {
-                    nodes.clear();
-                }
-            } else if is_sibling && speaks_of_it {
-                nodes.clear();
-            }
-        }
-        nodes.retain(|&node| !message.is_lifted_at(node, &cancellations));
-        nodes
-    }
-
-    /// Whether the message has taken the place of what a cancellation ends. An office may refer to a whole line of
-    /// messages, and the first may have been split since, so only the last of each line counts.
-    fn has_carried_on(&self, message: &Record, cancellation: &Record) -> bool {
-        let replaces = |later: &Record, earlier: &Record| {
-            let is_same_place = match (later.shapes, earlier.shapes) {
-                (Some(ours), Some(theirs)) => ours == theirs,
-                _ => later.places == earlier.places,
-            };
-            self.refers(later, earlier) || is_same_place && later.name.sent_s > earlier.name.sent_s
-        };
-        let mut warnings = Vec::from_iter(self.0.iter().copied().filter(|it| !it.is_cancellation));
-        warnings.sort_by_key(|it| it.name.sent_s);
-        let referred = Vec::from_iter(warnings.iter().copied().filter(|it| self.refers(cancellation, it)));
-        // One that this app has not read may be the last of any line.
-        let unread =
-            cancellation.references.iter().filter(|name| referred.iter().all(|it| it.name.id != name.id));
-        let unread_s = unread.filter_map(|name| name.sent_s).max();
-        let is_last = |it: &&Record| {
-            unread_s <= it.name.sent_s
-                && !referred.iter().any(|other| other.name != it.name && replaces(other, it))
-        };
-        let mut line = Vec::from_iter(referred.iter().copied().filter(is_last));
-        // One that is known only from an alert names first what it has ended there. That is the last of its line if it
-        // names nothing after itself.
-        let is_last =
-            |it: &Name| cancellation.is_recalled && it.sent_s.is_none() && it.id == cancellation.name.id;
-        let ended =
-            cancellation.references.last().filter(|it| is_last(it)).and(cancellation.references.first());
-        for warning in warnings {
-            if ended.is_some_and(|ended| warning.ids().any(|id| *id == ended.id))
-                || line.iter().any(|earlier| replaces(warning, earlier))
-            {
-                line.push(warning);
-            }
-        }
-        line.iter().any(|it| it.name == message.name)
-    }
-
-    /// Some tools give a reference the wrong time, so that counts only where it tells messages apart.
-    fn refers(&self, later: &Record, earlier: &Record) -> bool {
-        let is_exact =
-            |reference: &Name| self.0.iter().any(|it| it.name == *reference && it.name != later.name);
-        later.references.iter().filter(|reference| reference.id == earlier.name.id).any(|reference| {
-            *reference == earlier.name || !is_exact(reference) && earlier.name.sent_s <= later.name.sent_s
-        })
     }
 }
 
 pub fn digest(items: impl IntoIterator<Item = String>) -> Option<Digest> {
     let items = Some(BTreeSet::from_iter(items)).filter(|items| !items.is_empty())?;
     blake3::hash(Vec::from_iter(items).join("\0").as_bytes()).as_bytes().first_chunk().copied()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn nodes(numbers: &[u16]) -> Nodes {
-        numbers.iter().copied().map(NodeId::numbered).collect()
-    }
-
-    /// Message `n` is sent at `n`.
-    fn message(number: i64, references: &[i64], area: &[u16]) -> Record {
-        let name = |number| Name { id: format!("office,{number}"), sent_s: Some(number) };
-        let references = references.iter().copied().map(name).collect();
-        Record {
-            name: name(number),
-            references,
-            nodes: Some(nodes(area)),
-            cover: Some(nodes(area).into_iter().map(|node| (node, [OWN_CELL].into())).collect()),
-            ..Record::default()
-        }
-    }
-
-    fn remains(message: &Record, others: &[Record]) -> Nodes {
-        Incident::of(message, others).remains(message, message.nodes.clone().unwrap_or_default())
-    }
-
-    #[test]
-    fn a_drill_ends_no_real_alert() {
-        let cancel = Record { is_cancellation: true, ..message(2, &[1], &[0]) };
-        assert_eq!(remains(&message(1, &[], &[0]), std::slice::from_ref(&cancel)), nodes(&[]));
-        assert_eq!(remains(&message(1, &[], &[0]), &[Record { is_test: true, ..cancel }]), nodes(&[0]));
-    }
-
-    #[test]
-    fn two_shores_that_share_a_gateway_keep_their_own_updates() {
-        assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[1, 2])]), nodes(&[0, 1]));
-        assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[0, 1])]), nodes(&[]));
-    }
-
-    #[test]
-    fn a_cancellation_with_the_warnings_own_outline_ends_it_wherever_it_was_issued() {
-        let shapes = digest(["outline".into()]);
-        let cancel = Record { is_cancellation: true, shapes, ..message(2, &[1], &[1]) };
-        assert_eq!(remains(&Record { shapes, ..message(1, &[], &[0, 1, 2]) }, &[cancel]), nodes(&[]));
-    }
-
-    #[test]
-    fn a_cancellation_with_no_area_ends_the_line_that_it_refers_to_and_no_other() {
-        let drawn = |number, references: &[i64], area: &[u16]| Record {
-            shapes: digest([format!("{area:?}")]),
-            ..message(number, references, area)
-        };
-        let known =
-            [drawn(1, &[], &[0, 1]), drawn(2, &[1], &[0]), drawn(3, &[1], &[1]), drawn(4, &[1], &[0])];
-        let (north, south) = (&known[3], &known[2]);
-        for (references, stay) in [
-            (&[1][..], [false, false]),
-            (&[2], [false, true]),
-            (&[1, 2, 4], [false, true]),
-            (&[1, 3], [true, false]),
-            (&[1, 5], [true, true]),
-        ] {
-            let cancel =
-                Record { is_cancellation: true, nodes: None, cover: None, ..message(9, references, &[]) };
-            let known = [&known[..], &[cancel]].concat();
-            assert_eq!([north, south].map(|it| !remains(it, &known).is_empty()), stay, "{references:?}");
-        }
-    }
-
-    #[test]
-    fn a_cancellation_for_a_part_leaves_the_rest() {
-        let cancel = Record { is_cancellation: true, ..message(2, &[1], &[1, 2]) };
-        assert_eq!(remains(&message(1, &[], &[0, 1]), &[cancel]), nodes(&[0]));
-    }
 }

@@ -1,13 +1,13 @@
-//! Applying a file to an alert that comes after it was opened, as from another device or from across a partition.
+//! Applying a file to an alert that comes after it was opened.
+//!
+//! Readers apply by themselves every file that an alert tells of. This is for what they can't know: a file that changed
+//! nothing when it was opened, and the edge of an outline. It only ever ends a warning, or narrows it.
 
-use harbor_alert::Source;
-use harbor_client::{AlertStanding, KnownAlert};
+use harbor_alert::Message;
 
-use super::history::{Incident, Record};
-use super::sources::{self, Carrier};
+use super::history::{History, Record};
 use super::steps::{Standing, Steps};
-use super::times::Times;
-use super::{Engine, memos};
+use super::{Engine, memos, sources};
 use crate::api::{Cause, Problem};
 
 impl Engine {
@@ -16,111 +16,63 @@ impl Engine {
         if !self.client.as_ref().is_some_and(|it| it.is_alerter()) {
             return Ok(());
         }
-        self.cancel_late_twins()?;
-        self.part_shared_threads()?;
+        // What is signed for one alert may settle others.
+        let mut tried = Vec::new();
+        while self.apply_cap_to_another(&mut tried)? {}
+        Ok(())
+    }
+
+    fn apply_cap_to_another(&mut self, tried: &mut Vec<String>) -> Result<bool, Problem> {
         let (times, alerts) = (self.times_by_clocks(), self.describe_alerts(self.revisable()));
-        let (in_force, mut read) =
+        let (in_force, read) =
             (self.standing_among(&alerts)?, memos::load(&self.store, times.now_s, &alerts)?);
-        for carrier in self.carriers(self.viewer()?.1) {
-            let Some((place, steps, source)) = steps_for(times.passed_s, &carrier, &read, &in_force) else {
-                continue;
-            };
-            // Any other refusal is one that the alerter hears on opening the file again.
-            if let Err(problem) = self.sign_steps(&steps, &source, times, None)
-                && problem.cause == Cause::Storage
-            {
-                return Err(problem);
-            }
-            let now = self.now;
-            self.resident()?.0.drive(now)?;
-            read[place].seen.get_or_insert_default().push(carrier.name());
-            memos::save(&self.store, &read[place])?;
+        let told = self.told_messages()?;
+        let mut untried = in_force.iter().filter(|it| !tried.contains(&it.alert.id));
+        let due = untried.find_map(|it| Some((it, steps_for(times.passed_s, it, &read, &told)?)));
+        let Some((standing, (mut steps, record, history))) = due else { return Ok(false) };
+        tried.push(standing.alert.id.clone());
+        let name = record.message().name;
+        steps.carrying = in_force.iter().filter(|it| it.file() == Some(name)).cloned().collect();
+        let source = sources::of(&record, &history, &self.published_messages()?);
+        // Any other refusal is one that the alerter hears on opening the file again.
+        if let Err(problem) = self.sign_steps(&steps, &source, times, None)
+            && problem.cause == Cause::Storage
+        {
+            return Err(problem);
         }
-        Ok(())
-    }
-
-    fn cancel_late_twins(&mut self) -> Result<(), Problem> {
-        let (me, all) = (self.viewer()?.0.key, Vec::from_iter(self.revisable()));
-        let cancelled =
-            all.iter().filter(|it| it.standing == AlertStanding::Cancelled && it.signed.thread.key == me);
-        let is_due = |it: &&KnownAlert| {
-            it.standing.is_in_force() && cancelled.clone().any(|own| own.is_revised_twin_of(it))
-        };
-        for twin in all.iter().filter(is_due) {
-            match self.sign_alert(Some(twin.signed.line.begun_s), None) {
-                Err(problem) if problem.cause == Cause::Storage => return Err(problem),
-                _ => {}
-            }
+        let now = self.now;
+        self.resident()?.0.drive(now)?;
+        for mut record in history.read.into_iter().filter(|it| !has_seen(it, standing)) {
+            record.seen.get_or_insert_default().extend(standing.mark());
+            memos::save(&self.store, &record)?;
         }
-        Ok(())
-    }
-
-    /// Across a cut, two alerters may each give a warning's one thread to the update for their own part of its area.
-    fn part_shared_threads(&mut self) -> Result<(), Problem> {
-        let (now, times) = (self.now, self.times_by_clocks());
-        for displaced in Vec::from_iter(self.resident()?.0.displaced_alerts(now)) {
-            let Some((steps, source)) = self.parting_of(times, displaced) else { continue };
-            match self.sign_steps(&steps, &source, times, None) {
-                Err(problem) if problem.cause == Cause::Storage => return Err(problem),
-                _ => self.resident()?.0.drive(now)?,
-            }
-        }
-        Ok(())
-    }
-
-    fn parting_of(&self, times: Times, displaced: KnownAlert) -> Option<(Steps, Source)> {
-        let (region, signed) = (self.viewer().ok()?.1, displaced.signed.clone());
-        let (source, carriers) = (signed.alert().extras.source?, self.carriers(region));
-        let theirs = &carriers.iter().find(|it| it.version.0 == signed.thread.begun_s)?.source;
-        // Anything else that theirs has replaced may itself have replaced ours.
-        let is_sibling = !theirs.is_amended()
-            && theirs.references.iter().all(|it| *it != source.name && source.references.contains(it));
-        (is_sibling && carriers.iter().all(|it| it.source.name != source.name)).then_some(())?;
-
-        let alerts = self.describe_alerts(self.revisable());
-        let taker = self
-            .standing_among(&alerts)
-            .ok()?
-            .into_iter()
-            .find(|it| it.alert.thread == signed.thread.begun_s)?;
-        let own = Standing::new(
-            region,
-            self.describe_alerts([displaced].into_iter()).pop()?,
-            signed.alert().start_s(),
-        );
-        let mut known = memos::load(&self.store, times.now_s, &alerts).ok()?;
-        sources::recall(&mut known, &Record::default(), carriers);
-        let record = known.iter().find(|it| sources::is_of(&source, it))?;
-        let nodes = Incident::of(record, &known).remains(record, &own.nodes - &taker.nodes);
-        (!nodes.is_empty()).then(|| (Steps::parting(times.passed_s, &own, nodes, &taker), source))
+        Ok(true)
     }
 }
 
-/// The latest file of its incident that has yet to be applied to the alert, and what that does to it.
-///
-/// Only files that this app has `read` count. Of a colleague's, some alerts may have come and others be on their way.
+fn has_seen(record: &Record, standing: &Standing) -> bool {
+    record.seen.as_ref().zip(standing.mark()).is_none_or(|(seen, mark)| seen.contains(&mark))
+}
+
+/// What the files that this app has `read` do to the alert, if anything, with the latest of them and all that count.
 fn steps_for(
     passed_s: i64,
-    carrier: &Carrier,
+    standing: &Standing,
     read: &[Record],
-    in_force: &[Standing],
-) -> Option<(usize, Steps, Source)> {
-    let standing = in_force.iter().find(|it| it.alert.thread == carrier.version.0)?;
-    let mut known = read.to_vec();
-    sources::recall(&mut known, &Record::default(), vec![carrier.clone()]);
-    let carried = known.iter().find(|it| sources::is_of(&carrier.source, it))?;
-    let later =
-        |it: &&Record| it.seen.is_some() && it.name != carried.name && it.name.sent_s >= carried.name.sent_s;
-    let message = Incident::of(carried, &known).members().filter(later).max_by_key(|it| it.name.sent_s)?;
-    // A colleague who had not heard of a Cancel may have signed the same warning again, for another part of its area.
-    let may_be_undone = message.is_cancellation && !standing.alert.is_own && !carrier.source.is_amended();
-    message.seen.as_ref().filter(|seen| may_be_undone || !seen.contains(&carrier.name()))?;
-    let carries_it = |it: &&Standing| message.threads.iter().any(|&(thread, _)| thread == it.alert.thread);
-    let mut steps = Steps::new(passed_s, message, Vec::new(), &known, std::slice::from_ref(standing));
-    steps.carrying = in_force.iter().filter(carries_it).cloned().collect();
-    // If the older file has taken the later one's own thread, ending that would leave no warning at all.
-    let is_due = !steps.is_empty() && !carries_it(&standing);
-    read.iter()
-        .position(|it| is_due && it.name == message.name)
-        .map(|place| (place, steps, sources::of(message, &known)))
+    told: &[Message],
+) -> Option<(Steps, Record, History)> {
+    let (all, name) = (History::new(read.to_vec(), told), standing.file()?);
+    let incident = all.incident(told.iter().find(|it| it.name == name)?);
+    // An alerter may have overruled a file by hand, and a crash may have kept an update's memo and not its words.
+    let is_as_filed = standing.signed.dossier().is_some_and(|it| !it.is_by_hand);
+    let counts = |it: &Record| !has_seen(it, standing) || is_as_filed && (it.was_idle || it.is_cancellation);
+    let (own, mut others): (Vec<_>, Vec<_>) =
+        all.read_of(&incident).into_iter().partition(|(_, it)| it.name == name);
+    others.retain(|(it, _)| counts(it));
+    let latest = others.iter().max_by_key(|(_, it)| it.name.sent_s)?.0.clone();
+    let counted = own.into_iter().chain(others).map(|(it, _)| it.clone()).collect();
+    let told = Vec::from_iter(told.iter().filter(|it| is_as_filed || it.name == name).cloned());
+    let history = History::new(counted, &told);
+    let steps = Steps::new(passed_s, &latest, Vec::new(), &history, std::slice::from_ref(standing));
+    (!steps.is_empty()).then_some((steps, latest, history))
 }

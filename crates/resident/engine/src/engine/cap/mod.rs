@@ -1,6 +1,6 @@
 //! Issuing, updating and cancelling alerts as CAP files say.
 //!
-//! `parts` gives each area of a message its own words, `history` says what the message leaves of earlier ones, and
+//! `parts` gives each area of a message its own words, `history` has the other messages of its incident, and
 //! `steps` turns both into alerts to sign. `times` says which clock each of them goes by, and `latecomers` applies a file
 //! to alerts that come after it.
 
@@ -14,14 +14,13 @@ mod sources;
 mod steps;
 mod times;
 
-use harbor_alert::{Extras, MOST_CURRENT, Source};
+use harbor_alert::{Extras, MOST_CURRENT, Nodes, Sequel, Source, Warning};
 use harbor_cap::Message;
 use harbor_client::{AlertStanding, Client, KnownAlert, Term};
 
 use self::cover::Cover;
-use self::history::{Incident, Nodes, Record, digest};
+use self::history::{History, Record, digest, short};
 use self::parts::Part;
-use self::sources::Carrier;
 use self::steps::{Issue, Standing, Steps};
 use self::times::{CLOCK_SLACK_S, Times, narrow};
 use super::{Engine, Region};
@@ -104,31 +103,42 @@ impl Engine {
         let term = Term { date_s: narrow(times.passed_s), sent_s: sent_s.map_or(0, narrow), end_s: None };
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
-        for Standing { alert, nodes, .. } in &steps.cancels {
-            let ended = self.revisable().find(|it| it.signed.line.begun_s == alert.thread);
-            let source =
-                sources::of_cancellation(source, ended.and_then(|it| it.signed.alert().extras.source));
-            let sequels = steps.sequels(nodes, &signed, times);
-            let extras = Extras { sequels, source, ..Extras::default() };
-            cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, Some(term))?);
+        for ended in &steps.cancels {
+            let (sequels, source) =
+                (steps.sequels(&ended.nodes, &signed, times), sources::of_ending(ended.source(), source));
+            cancelled.push(self.sign_step(Some(ended), None, sequels, source, Some(term))?);
         }
         // New threads go first, so that revisions can name them.
         let mut issues = Vec::from_iter(steps.issues.iter().enumerate());
-        issues.sort_by_key(|(_, issue)| issue.replaced.is_some());
+        issues.sort_by_key(|(_, issue)| issue.revised().is_some());
         for (place, issue) in issues {
             let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
             let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, times));
-            let extras = Extras {
-                sequels,
-                source: (place < steps.own_issues).then(|| source.clone()),
-                ..Extras::default()
+            let source = match &issue.replaced {
+                Some(narrowed) if place >= steps.own_issues => sources::of_ending(narrowed.source(), source),
+                _ => source.clone(),
             };
             let Part { is_open, start_s, end_s, .. } = issue.part;
             let term = (!is_open).then(|| Term { date_s: narrow(start_s), end_s: end_s.map(narrow), ..term });
-            // Two files may have the same words, and the memos tell a repeat.
-            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, term)?;
+            let warning = Some(self.warning_of(draft)?);
+            signed[place] = self.sign_step(issue.replaced.as_ref(), warning, sequels, source, term)?;
         }
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
+    }
+
+    fn sign_step(
+        &mut self,
+        replaced: Option<&Standing>,
+        warning: Option<Warning>,
+        sequels: Vec<Sequel>,
+        source: Source,
+        term: Option<Term>,
+    ) -> Result<Option<Alert>, Problem> {
+        self.take_back_identity()?;
+        let revised = replaced.map(|it| (it.alert.thread, it.signed.id));
+        let (now, extras) = (self.now, Extras { sequels, source: Some(source), ..Extras::default() });
+        let id = self.resident()?.0.issue_alert_with(now, revised, warning, extras, term)?.id;
+        Ok(self.alert_with(id))
     }
 
     fn study_cap(&self, file: &[u8], everywhere: bool, told_s: Option<u32>) -> Result<Reading, Problem> {
@@ -145,21 +155,18 @@ impl Engine {
         let begun_s = doubt.map_or(now_s, |doubt| doubt.begun_s);
         message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= begun_s));
         let alerts = self.alerts_at(passed_s);
-        let mut known = memos::load(&self.store, now_s, &alerts)?;
-        let mut record = record_of(now_s, &message);
+        let (mut read, in_force) = (memos::load(&self.store, now_s, &alerts)?, self.standing_among(&alerts)?);
+        let (mut record, told) = (record_of(now_s, &message), self.told_messages()?);
         self.ensure_within_reach(&record)?;
-        let carriers = self.carriers(region);
-        record.seen =
-            Some(carriers.iter().filter(|it| it.is_listed_in(&alerts)).map(Carrier::name).collect());
-        sources::recall(&mut known, &record, carriers);
-        let before = take_record(&mut known, &message);
-        (record.threads, record.is_recalled) = (before.threads.clone(), before.is_recalled);
+        record.seen = Some(in_force.iter().filter_map(Standing::mark).collect());
+        let memo = take_record(&mut read, &message);
+        let lacks_outline = memo.as_ref().is_none_or(|it| it.is_recalled);
+        let before = self.earlier_reading(memo.unwrap_or_default(), &record);
+        record.threads = before.threads.clone();
         let issued = self.outcome_of(&before, &record, &alerts)?;
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
             // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
-            if before.has_lost_outline()
-                && place(times, region, everywhere, &mut message, &mut record, &known).is_ok()
-            {
+            if lacks_outline && locate(region, everywhere, &mut message, &mut record).is_ok() {
                 let (outcome, early_blocks) = (before.outcome, before.early_blocks);
                 memos::save(&self.store, &Record { outcome, early_blocks, ..record.clone() })?;
             }
@@ -171,28 +178,30 @@ impl Engine {
         if unsure_s.is_some() {
             return Ok(Reading { record, unsure_s, ..Reading::default() });
         }
-        let parts = place(times, region, everywhere, &mut message, &mut record, &known)?;
-        let in_force = self.standing_among(&alerts)?;
-        let steps = Steps::new(passed_s, &record, parts, &known, &in_force);
+        let areas = locate(region, everywhere, &mut message, &mut record)?;
+        read.push(record.clone());
+        let history = History::new(read, &[self.earlier_releases_messages(region), told].concat());
+        let parts = word(times, region, &mut message, &areas, &mut record, &history)?;
+        let steps = Steps::new(passed_s, &record, parts, &history, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
         } else if steps.is_empty() {
             // The files that it replaces may be opened after it.
             if !record.references.is_empty() {
-                memos::save(&self.store, &record)?;
+                memos::save(&self.store, &Record { was_idle: true, ..record.clone() })?;
             }
-            return Err(match remarks::what_is_lacking(&record, &known, &steps) {
+            return Err(match remarks::what_is_lacking(&record, &history, &steps) {
                 Some(lack) => Problem::new(Cause::NotFound, format_args!("the file cancels nothing: {lack}")),
                 None => remarks::why_no_warning(now_s, &message, &record),
             });
         }
         if issued.is_none() {
-            ensure_not_overtaken(now_s, &record, &known, &alerts)?;
+            ensure_not_overtaken(now_s, &record, &history, &alerts)?;
         }
         self.ensure_all_can_be_issued(&steps, in_force.iter().filter(|it| it.alert.is_own).count())?;
         let mut cautions = remarks::cautions(times, &message, &record, &steps);
-        cautions.extend(remarks::what_is_lacking(&record, &known, &steps));
-        let source = sources::of(&record, &known);
+        cautions.extend(remarks::what_is_lacking(&record, &history, &steps));
+        let source = sources::of(&record, &history, &self.published_messages()?);
         Ok(Reading { record, issued: None, steps, times, unsure_s, source, cautions })
     }
 
@@ -221,11 +230,14 @@ impl Engine {
     }
 
     fn ensure_within_reach(&self, message: &Record) -> Result<(), Problem> {
+        let is_named = |it: Source| {
+            message.references.iter().chain([&message.name]).any(|name| short(name).id == it.name)
+        };
         let is_out_of_reach = |client: &Client<_>| {
             client.alerts(self.now).any(|KnownAlert { signed, standing, .. }| {
                 standing.is_in_force()
                     && client.line_begun_at(signed.line.begun_s) != Some(signed.line)
-                    && signed.alert().extras.source.is_some_and(|source| sources::is_named(&source, message))
+                    && signed.alert().extras.source.is_some_and(is_named)
             })
         };
         match self.client.iter().any(is_out_of_reach) {
@@ -259,31 +271,72 @@ impl Engine {
         Ok(listed.cloned())
     }
 
-    fn carriers(&self, region: &Region) -> Vec<Carrier> {
-        let carrier = |KnownAlert { signed, last_warning, .. }| {
-            let (source, warning) = (signed.alert().extras.source?, last_warning.as_ref());
-            let nodes =
-                region.warnable().filter(|&node| warning.is_some_and(|it| it.area.contains(node))).collect();
-            let (version, is_test) =
-                ((signed.thread.begun_s, signed.issued_s), warning.is_some_and(|it| it.is_test));
-            Some(Carrier { source, version, is_test, nodes })
+    /// The memo of the same message, put right by the alerts that carry it. Those may be a colleague's.
+    fn earlier_reading(&self, memo: Record, message: &Record) -> Record {
+        let carrier = |it: KnownAlert| {
+            let source = it.signed.alert().extras.source?;
+            let is_same = source.file() == Some(short(&message.name))
+                && it.last_warning.as_ref().is_none_or(|it| it.is_test == message.is_test);
+            is_same.then_some((it, source))
         };
-        self.revisable().filter_map(carrier).collect()
+        let carriers = self.revisable().filter_map(carrier);
+        match carriers.min_by_key(|(it, source)| (source.early_blocks, !it.standing.is_in_force())) {
+            Some((it, Source { texts, early_blocks, .. })) => {
+                let outcome = Some((it.number, it.signed.issued_s));
+                Record { outcome, texts, early_blocks: early_blocks.into(), ..memo }
+            }
+            None => memo,
+        }
+    }
+
+    fn told_messages(&self) -> Result<Vec<harbor_alert::Message>, Problem> {
+        let alerts = self.client.as_ref().map(|client| client.valid_alerts()).unwrap_or_default();
+        Ok(harbor_alert::Message::told_by(&alerts, &self.viewer()?.1.warnable().collect()))
+    }
+
+    /// Those in the dossiers of this app's own alerts.
+    fn published_messages(&self) -> Result<Vec<harbor_alert::Message>, Problem> {
+        let (me, region) = self.viewer()?;
+        let (alerts, all) =
+            (self.client.iter().flat_map(|it| it.valid_alerts()), region.warnable().collect());
+        let own = alerts.filter(|it| it.thread.key == me.key).filter_map(|it| it.dossier());
+        Ok(own.flat_map(|it| it.messages(&all)).collect())
+    }
+
+    /// An alert with no dossier doesn't give its message's area, so that is taken to be where its alerts are.
+    fn earlier_releases_messages(&self, region: &Region) -> Vec<harbor_alert::Message> {
+        let (all, mut messages) = (region.warnable().collect(), Vec::<harbor_alert::Message>::new());
+        let message = |KnownAlert { signed, last_warning, .. }| {
+            let (source, warning) = (signed.alert().extras.source?, last_warning?);
+            source.message(warning.is_test, warning.area.among(&all)).filter(|_| source.dossier().is_none())
+        };
+        for message in self.revisable().filter_map(message) {
+            match messages.iter_mut().find(|it| it.name == message.name) {
+                Some(same) => same.nodes.get_or_insert_default().extend(message.nodes.into_iter().flatten()),
+                None => messages.push(message),
+            }
+        }
+        messages
     }
 
     /// Whether the thread has a version of at least this date.
-    fn has_signed(&self, begun_s: u32, issued_s: u32) -> bool {
-        self.revisable().any(|it| it.signed.thread.begun_s == begun_s && it.signed.issued_s >= issued_s)
+    fn has_signed(&self, thread: u32, issued_s: u32) -> bool {
+        let mut all = self.client.iter().flat_map(|client| client.valid_alerts());
+        all.any(|it| it.line.begun_s == thread && it.issued_s >= issued_s)
+            || self.revisable().any(|it| (it.number, it.signed.issued_s) == (thread, issued_s))
     }
 
+    /// The oldest thread first.
     fn standing_among(&self, alerts: &[Alert]) -> Result<Vec<Standing>, Problem> {
         let (_, region) = self.viewer()?;
         let standing = |KnownAlert { signed, .. }| {
-            let alert = alerts.iter().find(|alert| alert.thread == signed.thread.begun_s)?;
+            let alert = alerts.iter().find(|alert| alert.id == hex::encode(signed.id.0))?;
             let is_in_force = matches!(alert.state, AlertState::Current | AlertState::Unsure);
-            is_in_force.then(|| Standing::new(region, alert.clone(), signed.alert().start_s()))
+            is_in_force.then(|| Standing::new(region, alert.clone(), signed))
         };
-        Ok(self.revisable().filter_map(standing).collect())
+        let mut all = Vec::from_iter(self.revisable().filter_map(standing));
+        all.sort_by_key(|it| it.alert.thread);
+        Ok(all)
     }
 
     fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: usize) -> Result<(), Problem> {
@@ -303,13 +356,14 @@ impl Engine {
 fn ensure_not_overtaken(
     now_s: i64,
     message: &Record,
-    known: &[Record],
+    history: &History,
     alerts: &[Alert],
 ) -> Result<(), Problem> {
-    let incident = Incident::of(message, known);
+    let short = message.message();
+    let incident = history.incident(&short);
     // A date that a fast clock gave says nothing of what came before it.
     let mut dated = alerts.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + CLOCK_SLACK_S);
-    match dated.find(|alert| incident.may_have_overtaken(message, alert)) {
+    match dated.find(|alert| history.may_have_overtaken(&incident, message, alert)) {
         Some(Alert { thread, .. }) => Err(Problem::invalid(format_args!(
             "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself"
         ))),
@@ -318,24 +372,22 @@ fn ensure_not_overtaken(
 }
 
 /// Takes out the record of an earlier reading of this message.
-fn take_record(known: &mut Vec<Record>, message: &Message) -> Record {
+fn take_record(known: &mut Vec<Record>, message: &Message) -> Option<Record> {
     let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
     let is_same = |it: &mut Record| match it.name.sent_s {
         Some(_) => it.name == message.name,
         None => it.name.id == message.name.id && !is_revision_of_itself,
     };
-    known.extract_if(.., is_same).next().unwrap_or_default()
+    known.extract_if(.., is_same).next()
 }
 
-/// Notes where the message applies, and returns what it says to the nodes at which no other has replaced it.
-fn place(
-    times: Times,
+/// Notes where the message applies, and returns the nodes of each block that draws its area.
+fn locate(
     region: &Region,
     everywhere: bool,
     message: &mut Message,
     record: &mut Record,
-    known: &[Record],
-) -> Result<Vec<Part>, Problem> {
+) -> Result<Vec<Option<Nodes>>, Problem> {
     // A plan with no origin can't place an outline, which a cancellation can do without.
     if message.is_cancellation && region.plan.region.origin.is_none() {
         message.infos.iter_mut().for_each(|info| info.shapes.clear());
@@ -345,12 +397,31 @@ fn place(
     if record.nodes.is_some() && !everywhere {
         record.cover = Some(Cover::of(region, &message.infos, message.is_cancellation)?);
     }
-    parts::fill_in_expiry(times, message, &areas);
+    Ok(areas)
+}
+
+/// What the message says to the nodes at which no other has replaced it. It notes those that it has no words for.
+fn word(
+    times: Times,
+    region: &Region,
+    message: &mut Message,
+    areas: &[Option<Nodes>],
+    record: &mut Record,
+    history: &History,
+) -> Result<Vec<Part>, Problem> {
+    parts::fill_in_expiry(times, message, areas);
     let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
     parts::ensure_effective(times.now_s, warnings)?;
     let warnings = if parts::has_expired(times.now_s, warnings) { &[] } else { warnings };
-    let unreplaced = Incident::of(record, known).remains(record, region.warnable().collect());
-    Ok(parts::divide(times, warnings, &areas, unreplaced))
+    let (short, all) = (record.message(), Nodes::from_iter(region.warnable()));
+    let unreplaced = history.remains(&history.incident(&short), &short, all.clone());
+    let parts = parts::divide(times, warnings, areas, unreplaced);
+    if let Some(until_s) = parts.iter().map(|it| it.start_s + i64::from(it.lifetime_s)).min() {
+        let area = record.nodes.clone().unwrap_or(all);
+        record.wordless = parts.iter().fold(area, |rest, part| &rest - &part.nodes);
+        record.worded_until_s = narrow(until_s);
+    }
+    Ok(parts)
 }
 
 /// `None` unless every block draws its area.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use harbor_alert::Nodes;
 use harbor_cap::{Info, Message};
 
-use super::history::Nodes;
 use super::times::{CLOCK_SLACK_S, Times};
 use crate::api::{Problem, Shape, Wording};
 use crate::engine::{Region, area};

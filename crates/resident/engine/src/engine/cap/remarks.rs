@@ -1,11 +1,11 @@
 //! What an alerter is told of a file that is not issued, or not quite as it asks.
 
-use harbor_alert::LONGEST_LIFETIME;
+use harbor_alert::{LONGEST_LIFETIME, Nodes};
 use harbor_cap::Message;
 
-use super::history::{Incident, Nodes, Record};
+use super::history::{History, Record};
 use super::parts;
-use super::steps::Steps;
+use super::steps::{Standing, Steps};
 use super::times::Times;
 use crate::api::{Cause, Problem};
 use crate::engine::area;
@@ -33,16 +33,21 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
 }
 
 /// A cancellation may leave an alert in force only for want of a file, and the alerter can put that right.
-pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Option<String> {
-    let incident = Some(Incident::of(record, known)).filter(|_| record.is_cancellation)?;
-    let mut staying = incident.threads().filter(|(thread, _)| steps.staying.iter().any(|it| it.0 == *thread));
+pub fn what_is_lacking(record: &Record, history: &History, steps: &Steps) -> Option<String> {
+    let message = Some(record.message()).filter(|it| it.is_cancellation)?;
+    let incident = history.incident(&message);
+    let carried = |it: &Standing| incident.member(it.file()?);
+    let mut staying = steps.staying.iter().map(|(it, _)| (it.alert.thread, carried(it)));
     if record.nodes.is_some() {
-        let (thread, _) = staying.find(|(_, warning)| warning.has_lost_outline())?;
+        let (thread, _) =
+            staying.find(|(_, warning)| warning.is_some_and(|it| history.lacks_outline_of(it)))?;
         Some(format!(
             "this app lacks the outline of alert {thread}, which so stays wherever the file leaves any ground within 2 km; open that alert's own file, and then this one again"
         ))
     } else {
-        let (thread, _) = staying.next().filter(|_| incident.lacks_reference_of(record))?;
+        let lacks_one =
+            message.references.iter().any(|name| incident.members().all(|it| it.name.id != name.id));
+        let (thread, _) = staying.next().filter(|_| lacks_one)?;
         Some(format!(
             "it refers to a message that this app has not read, which may or may not have replaced alert {thread}; open that message's file, or cancel the alert yourself"
         ))
@@ -55,7 +60,8 @@ pub fn cautions(
     record: &Record,
     steps: &Steps,
 ) -> Vec<String> {
-    let stays = |(thread, nodes): &(u32, usize)| {
+    let stays = |(standing, nodes): &(Standing, usize)| {
+        let thread = standing.alert.thread;
         format!("alert {thread}, from an earlier file of this incident, stays in force at {nodes} gateways")
     };
     let mut cautions = Vec::from_iter(steps.staying.iter().map(stays));

@@ -1,10 +1,8 @@
 //! Which threads a message begins, revises and cancels.
 
-use std::collections::BTreeMap;
+use harbor_alert::{Area, Id, Name, Nodes, Sequel, Signed, Source};
 
-use harbor_alert::{Area, Sequel};
-
-use super::history::{Incident, Nodes, Record};
+use super::history::{History, Record};
 use super::parts::Part;
 use super::times::{self, Times};
 use crate::api::{Alert, AlertDraft, Shape};
@@ -15,8 +13,7 @@ use crate::engine::Region;
 pub struct Standing {
     pub alert: Alert,
     pub nodes: Nodes,
-    /// The Unix time from which its lifetime counts.
-    pub start_s: u32,
+    pub signed: Signed,
 }
 
 /// A warning to sign, in place of an earlier alert or in a new thread.
@@ -34,27 +31,46 @@ pub struct Steps {
     pub cancels: Vec<Standing>,
     /// The alerts that carry the message's words already.
     pub carrying: Vec<Standing>,
-    /// The incident's earlier threads that stay in force, with how many nodes each keeps.
-    pub staying: Vec<(u32, usize)>,
+    /// The incident's earlier alerts that stay in force, with how many nodes each keeps.
+    pub staying: Vec<(Standing, usize)>,
 }
 
 impl Standing {
-    pub fn new(region: &Region, alert: Alert, start_s: u32) -> Self {
+    pub fn new(region: &Region, alert: Alert, signed: Signed) -> Self {
         let is_warned = |&node: &_| alert.nodes.is_empty() || alert.nodes.contains(&region.node_name(node));
-        Self { nodes: region.warnable().filter(is_warned).collect(), alert, start_s }
+        Self { nodes: region.warnable().filter(is_warned).collect(), alert, signed }
     }
 
-    /// Its words for these nodes, in a new thread that ends when it does.
-    fn again(&self, passed_s: i64, nodes: Nodes) -> Issue {
-        let start_s = passed_s.max(self.start_s.into());
+    pub fn source(&self) -> Option<Source> {
+        self.signed.alert().extras.source
+    }
+
+    /// The message that it carries, if it says.
+    pub fn file(&self) -> Option<Name> {
+        self.source()?.file()
+    }
+
+    /// What a record keeps of having been applied to it.
+    pub fn mark(&self) -> Option<(u32, Id)> {
+        Some((self.signed.line.begun_s, self.file()?.id))
+    }
+
+    /// A version for only these nodes, which ends when it does.
+    fn narrowed(&self, passed_s: i64, nodes: Nodes) -> Issue {
+        let start_s = passed_s.max(self.signed.alert().start_s().into());
         let left_s = self.alert.expires_s.map_or(0, i64::from) - start_s;
         let (wordings, lifetime_s) = (self.alert.wordings.clone(), left_s.max(1) as u32);
         let part = Part { nodes, wordings, start_s, lifetime_s, is_open: false, end_s: None };
-        Issue { replaced: None, part, is_test: self.alert.is_test }
+        Issue { replaced: Some(self.clone()), part, is_test: self.alert.is_test }
     }
 }
 
 impl Issue {
+    /// The alert whose thread it goes on with.
+    pub fn revised(&self) -> Option<&Alert> {
+        self.replaced.as_ref().filter(|it| it.alert.thread == it.signed.line.begun_s).map(|it| &it.alert)
+    }
+
     /// The alert that it replaces, for the nodes that it leaves out.
     pub fn lifted(&self, region: &Region) -> Option<Alert> {
         let Standing { alert, nodes, .. } = self.replaced.clone()?;
@@ -78,24 +94,25 @@ impl Issue {
 }
 
 impl Steps {
-    /// `parts` are what the message says, and `known` the other messages.
+    /// `parts` are what the message says.
     pub fn new(
         passed_s: i64,
         message: &Record,
         parts: Vec<Part>,
-        known: &[Record],
+        history: &History,
         in_force: &[Standing],
     ) -> Self {
         let mut steps = Self { own_issues: parts.len(), ..Self::default() };
-        let narrowed = steps.review(passed_s, message, known, in_force);
+        let narrowed = steps.review(passed_s, message, history, in_force);
         for part in parts {
             // An update takes the place of what it replaces, if it can for the same residents.
             let shared = |place: &usize| steps.cancels[*place].nodes.intersection(&part.nodes).count();
             let best = (0..steps.cancels.len()).rev().max_by_key(shared).filter(|place| shared(place) > 0);
             // After a restore the app may have this alert, and nothing that says which file it was issued for.
-            let is_orphan = |Standing { alert, nodes, .. }: &&Standing| {
-                let mut threads = known.iter().chain([message]).flat_map(|it| &it.threads);
+            let is_orphan = |standing @ Standing { alert, nodes, .. }: &&Standing| {
+                let mut threads = history.read.iter().flat_map(|it| &it.threads);
                 (&alert.wordings, alert.is_test, nodes) == (&part.wordings, message.is_test, &part.nodes)
+                    && standing.file().is_none()
                     && threads.all(|&(thread, _)| thread != alert.thread)
             };
             let replaced = best.map(|place| steps.cancels.remove(place));
@@ -106,40 +123,36 @@ impl Steps {
         steps
     }
 
-    /// Moves a warning to a new thread for these nodes, as `taker` has its old one for others.
-    pub fn parting(passed_s: i64, displaced: &Standing, nodes: Nodes, taker: &Standing) -> Self {
-        let replaced = Some(Standing { nodes: &nodes | &taker.nodes, ..taker.clone() });
-        let kept = Issue { replaced, ..taker.again(passed_s, taker.nodes.clone()) };
-        Self { issues: vec![displaced.again(passed_s, nodes), kept], own_issues: 1, ..Self::default() }
-    }
-
     /// Notes the incident's alerts that end or stay, and returns those that stay for fewer nodes.
     fn review(
         &mut self,
         passed_s: i64,
-        message: &Record,
-        known: &[Record],
+        record: &Record,
+        history: &History,
         in_force: &[Standing],
     ) -> Vec<Issue> {
-        let (incident, mut threads, mut narrowed) =
-            (Incident::of(message, known), BTreeMap::new(), Vec::new());
-        for (thread, record) in incident.threads() {
-            let Some(standing) = in_force.iter().find(|it| it.alert.thread == thread) else { continue };
-            let (_, left) = threads.entry(thread).or_insert((standing, standing.nodes.clone()));
-            *left = if record.name == message.name {
-                Nodes::new()
-            } else {
-                incident.remains(record, left.clone())
+        let (message, mut narrowed) = (record.message(), Vec::new());
+        let incident = history.incident(&message);
+        for standing in in_force {
+            let carried = match standing.file() {
+                Some(name) => Vec::from_iter(incident.member(name)),
+                None => history.carried_in(&incident, standing.alert.thread),
             };
-        }
-        for (thread, (standing, nodes)) in threads {
+            if carried.is_empty() || standing.alert.is_test != message.is_test {
+                continue;
+            }
+            let nodes =
+                carried.iter().fold(standing.nodes.clone(), |left, it| match it.name == message.name {
+                    true => Nodes::new(),
+                    false => history.remains(&incident, it, left),
+                });
             if nodes.is_empty() {
                 self.cancels.push(standing.clone());
                 continue;
             }
-            self.staying.push((thread, nodes.len()));
+            self.staying.push((standing.clone(), nodes.len()));
             if nodes != standing.nodes {
-                narrowed.push(Issue { replaced: Some(standing.clone()), ..standing.again(passed_s, nodes) });
+                narrowed.push(standing.narrowed(passed_s, nodes));
             }
         }
         narrowed
@@ -162,9 +175,9 @@ impl Steps {
         signed: &[Option<Alert>],
         Times { now_s, latest_s, .. }: Times,
     ) -> Vec<Sequel> {
-        let sequel = |(Issue { replaced, part, .. }, signed): (&Issue, &Option<Alert>)| {
-            let (begun_s, issued_s) = match replaced {
-                Some(Standing { alert, .. }) => (alert.thread, alert.issued_s.saturating_add(1)),
+        let sequel = |(issue @ Issue { part, .. }, signed): (&Issue, &Option<Alert>)| {
+            let (begun_s, issued_s) = match issue.revised() {
+                Some(alert) => (alert.thread, alert.issued_s.saturating_add(1)),
                 None => signed.as_ref().map(|alert| (alert.thread, alert.issued_s))?,
             };
             let date_s = times::narrow(if part.is_open { latest_s } else { now_s });
@@ -173,9 +186,9 @@ impl Steps {
             (!lost.is_disjoint(&part.nodes)).then_some(Sequel { area, begun_s, issued_s, expires_s })
         };
         let carrying = self.carrying.iter().filter(|it| !lost.is_disjoint(&it.nodes));
-        let earlier = carrying.map(|Standing { alert, nodes, .. }| Sequel {
+        let earlier = carrying.map(|Standing { alert, nodes, signed }| Sequel {
             area: Area::from_iter(lost & nodes),
-            begun_s: alert.thread,
+            begun_s: signed.line.begun_s,
             issued_s: alert.issued_s,
             expires_s: alert.expires_s.unwrap_or(0),
         });
