@@ -307,3 +307,15 @@ fn a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometre
         }
     }
 }
+
+#[test]
+fn an_update_that_refers_only_to_a_cancellation_for_a_part_replaces_the_rest_if_it_draws_any_of_that() {
+    for (area, words) in [(SOUTH, "Stay"), (NORTH, "Leave")] {
+        let (mut desk, mut ana) = coast();
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", COAST)]));
+        assert!(issue(&mut desk, ("Cancel", 2), 1, &[("Clear", NORTH)]));
+        assert!(issue(&mut desk, ("Update", 3), 2, &[("Stay", area)]));
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Current, words)]);
+    }
+}

@@ -34,8 +34,12 @@ fn spread(apps: &mut [App]) {
 }
 
 fn write(app: &mut App, thread: Option<u32>, text: &str) -> Result<u32, Problem> {
+    write_to(app, thread, text, Vec::new())
+}
+
+fn write_to(app: &mut App, thread: Option<u32>, text: &str, area: Vec<Shape>) -> Result<u32, Problem> {
     let wordings = vec![Wording { language: "en".into(), text: text.into() }];
-    let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area: Vec::new() };
+    let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area };
     app.ask(Command::IssueAlert { draft })?;
     Ok(app.engine.status().alerts[0].thread)
 }
@@ -369,4 +373,79 @@ fn a_twin_that_comes_after_the_cancellation_does_not_sound() {
     maria.ask(Command::CancelAlert { thread: maria.engine.status().alerts[0].thread }).unwrap();
     [maria, dev].iter_mut().for_each(|app| hear(&mut ana, &app.issued()));
     assert_eq!(ana.news(), [(AlertState::Cancelled, "Flood")]);
+}
+
+/// Across a cut, Maria gives the warning's thread to the north's update, and Dev gives it to the south's.
+fn split_across_a_cut() -> [App; 3] {
+    let mut apps = office();
+    assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Flood", COAST)]));
+    spread(&mut apps);
+    assert!(issue(&mut apps[0], ("Update", 2), 1, &[("North", NORTH)]));
+    assert!(issue(&mut apps[1], ("Update", 3), 1, &[("South", SOUTH)]));
+    apps
+}
+
+fn thread_of(app: &App, words: &str) -> u32 {
+    app.engine.status().alerts.iter().find(|it| it.wordings[0].text == words).unwrap().thread
+}
+
+fn in_force(app: &App) -> BTreeSet<&str> {
+    let current = app.engine.status().alerts.iter().filter(|it| it.state == AlertState::Current);
+    current.map(|it| &*it.wordings[0].text).collect()
+}
+
+#[test]
+fn an_alerter_revises_either_of_two_orders_that_took_one_thread_and_leaves_the_other() {
+    let cases = [(0, "North", false), (0, "North", true), (0, "South", true), (1, "North", true)];
+    for ((who, revised, is_mended), words) in
+        cases.into_iter().flat_map(|it| [(it, None), (it, Some("Stay"))])
+    {
+        let mut apps = split_across_a_cut();
+        if is_mended {
+            spread(&mut apps);
+        }
+        let thread = thread_of(&apps[who], revised);
+        let area = vec![Shape::Near { node: revised.to_lowercase(), km: 0.0 }];
+        match words {
+            Some(words) => _ = write_to(&mut apps[who], Some(thread), words, area).unwrap(),
+            None => apps[who].ask(Command::CancelAlert { thread }).unwrap(),
+        }
+        spread(&mut apps);
+        let meant =
+            BTreeSet::from_iter(["North", "South"].into_iter().filter(|&it| it != revised).chain(words));
+        apps.iter().for_each(|app| assert_eq!(in_force(app), meant, "{who} {revised} {is_mended}"));
+    }
+}
+
+#[test]
+fn a_reader_whose_order_came_across_a_cut_is_left_with_no_word_of_a_cancellation() {
+    for order in [[0, 1], [1, 0]] {
+        let mut apps = split_across_a_cut();
+        for who in order {
+            let alerts = apps[who].issued();
+            hear(&mut apps[2], &alerts);
+        }
+        assert_eq!(apps[2].news(), [(AlertState::Current, "South")], "{order:?}");
+        assert!(apps[2].engine.status().alerts.iter().all(|it| it.state == AlertState::Current));
+    }
+}
+
+#[test]
+fn a_reader_is_told_once_of_a_cancel_from_across_a_cut_and_of_its_revocation() {
+    let [mut maria, mut dev, mut ana] = office();
+    assert!([&mut maria, &mut dev].into_iter().all(|app| issue(app, ("Alert", 1), 0, &[("Flood", COAST)])));
+    hear(&mut ana, &maria.issued());
+    dev.issued();
+    assert!(issue(&mut dev, ("Cancel", 2), 1, &[("Clear", SOUTH)]));
+    for state in [AlertState::Current, AlertState::Cancelled] {
+        assert_eq!(ana.news(), [(state, "Flood")]);
+        let id = ana.engine.status().alerts.iter().find(|it| it.is_news).unwrap().id.clone();
+        ana.ask(Command::MarkAlertRead { id }).unwrap();
+        assert_eq!(ana.news(), []);
+        hear(&mut ana, &dev.issued());
+    }
+    let mut plan = ana.plan.clone();
+    (_, plan.serial) = (plan.region.alerters.pop(), plan.serial + 1);
+    ana.take(&plan);
+    assert!(ana.news().contains(&(AlertState::Current, "Flood")));
 }
