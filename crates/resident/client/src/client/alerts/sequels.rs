@@ -33,12 +33,20 @@ impl<S: Storage> Client<S> {
         Some(self.head(named.line).map_or(come, |(head, _)| head))
     }
 
+    /// The alert in which a lost warning goes on. Across a cut, a colleague may have kept it going in the same line.
+    fn successor(&self, signed: &Signed, note: &Note) -> Option<&Signed> {
+        self.lost_warning(signed, note)?;
+        let beside = self.head(signed.line).map(|(head, _)| head);
+        (beside.filter(|head| self.warns_me(head) && !self.is_replaced(signed) && self.is_valid(signed)))
+            .or_else(|| self.held_sequel(signed, &self.sequel_for_me(signed, note)?))
+    }
+
     /// Makes each sequel that has come replace its old warning, so the resident is told even if it has ended since.
     pub(super) fn hand_warnings_on(&mut self) {
         // A sequel may have one too, and only a false signer's go round in a circle.
         for _ in 0..THREADS_EACH {
             let due = self.alerts.ledger.iter().find_map(|(signed, note)| {
-                let sequel = self.held_sequel(signed, &self.sequel_for_me(signed, note)?)?;
+                let sequel = self.successor(signed, note)?;
                 let warns_me = sequel.alert().warning.is_some_and(|warning| self.is_in(&warning.area));
                 Some((signed.id, sequel.id, note.ended.clone(), warns_me))
             });
