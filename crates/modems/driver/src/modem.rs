@@ -19,6 +19,8 @@ use crate::recorder::{Failure, Recorder};
 use crate::serial_names::SerialNames;
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+/// How long a connection must last before it is used, once an earlier one has been lost.
+const PROBATION: Duration = Duration::from_millis(1500);
 /// How long a stop waits for the last record of duty. Without it, the one before still holds.
 const STOP_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -83,6 +85,7 @@ impl Modem {
                 port,
                 serial_names: SerialNames::default(),
                 hearing: Hearing::default(),
+                probation: Duration::ZERO,
                 opened: None,
                 reopen_at: Instant::ZERO,
                 is_attached: false,
@@ -125,6 +128,7 @@ struct Runner {
     hearing: Hearing,
     opened: Option<Opened>,
     reopen_at: Instant,
+    probation: Duration,
     is_attached: bool,
     recorder: Recorder,
     bell: Bell,
@@ -187,7 +191,8 @@ impl Runner {
                 count => (self.tell)(Notice::Malformed(count)),
             },
             None if self.reopen_at <= now => {
-                self.opened = Some(port::open(now, &self.channel, &self.port, &mut self.serial_names)?)
+                self.opened =
+                    Some(port::open(now, &self.channel, &self.port, &mut self.serial_names, self.probation)?)
             }
             _ => {}
         }
@@ -247,6 +252,7 @@ impl Runner {
         (self.opened, self.reopen_at) = (None, now + REOPEN_PAUSE);
         (self.tell)(Notice::Failed(fault));
         if std::mem::take(&mut self.is_attached) {
+            self.probation = PROBATION;
             self.gate.handle_event(now, ModemEvent::Detached);
         }
         self.serve_gate(now);

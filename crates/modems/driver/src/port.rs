@@ -32,6 +32,7 @@ pub(crate) fn open(
     channel: &Channel,
     port: &Port,
     names: &mut SerialNames,
+    probation: Duration,
 ) -> Result<Opened, Fault> {
     let (seed, is_chip) = (getrandom::u64()?, channel.radio.kind() == ModemKind::Sx1262);
     let fd = match port {
@@ -39,7 +40,7 @@ pub(crate) fn open(
             return Err("an SX1262 is on a `hat` or `spi`, not a serial port".into());
         }
         Port::Hat(_) | Port::Spi(_) if !is_chip => return Err("the channel's modem is not \"sx1262\"".into()),
-        Port::Tcp(address) => connect(address).map_err(|error| format!("{address}: {error}"))?,
+        Port::Tcp(address) => connect(address, probation).map_err(|error| format!("{address}: {error}"))?,
         Port::Serial { device, baud } => names
             .open(device.as_ref(), |path| open_serial(path, *baud))
             .map_err(|error| format!("{device}: {error}"))?,
@@ -71,7 +72,9 @@ fn open_board(_: Instant, _: &Channel, _: &Wiring, _: u64) -> Result<Opened, Fau
     Err("an SX1262 on SPI needs Linux".into())
 }
 
-fn connect(address: &str) -> io::Result<OwnedFd> {
+/// A serial server with no device takes the connection and hangs up. A frame that it was given would count as sent, so
+/// the connection must first outlast its `probation`.
+fn connect(address: &str, probation: Duration) -> io::Result<OwnedFd> {
     let mut stream = Err(io::Error::other("the name has no address"));
     for address in address.to_socket_addrs()? {
         stream = stream.or_else(|_| TcpStream::connect_timeout(&address, PORT_TIMEOUT));
@@ -81,6 +84,13 @@ fn connect(address: &str) -> io::Result<OwnedFd> {
     stream.set_nonblocking(true)?;
     let keepalive = TcpKeepalive::new().with_time(PORT_TIMEOUT).with_interval(PORT_TIMEOUT).with_retries(2);
     SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    if !probation.is_zero() {
+        std::thread::sleep(probation);
+        match io::copy(&mut &stream, &mut io::sink()) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            _ => return Err(io::Error::other("it hangs up, as a serial server does that has no modem")),
+        }
+    }
     Ok(stream.into())
 }
 

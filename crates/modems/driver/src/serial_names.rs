@@ -21,7 +21,9 @@ impl Default for SerialNames {
 impl SerialNames {
     /// Opens the board that was last at `device`, or else whatever is there now.
     pub fn open<T>(&mut self, device: &Path, open: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
-        if let Some(Ok(opened)) = self.lasting.as_deref().map(&open) {
+        // Any other name lasts by itself, and may be all that tells two boards with one serial number apart.
+        let is_numbered = device.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"tty"));
+        if let Some(Ok(opened)) = self.lasting.as_deref().filter(|_| is_numbered).map(&open) {
             return Ok(opened);
         }
         let opened = open(device).map_err(|error| self.with_advice(error))?;
@@ -53,6 +55,20 @@ impl SerialNames {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_board_that_is_named_by_its_socket_is_not_mistaken_for_its_twin() -> io::Result<()> {
+        let dev = tempfile::tempdir()?;
+        let [by_id, own, twin] = ["by-id", "usb-1.1", "usb-1.2"].map(|name| dev.path().join(name));
+        fs::create_dir(&by_id).and(fs::write(&own, "own")).and(fs::write(&twin, "twin"))?;
+        let (shared, mut names) = (by_id.join("usb-0001"), SerialNames { by_id, lasting: None });
+        for last_plugged in [&own, &twin] {
+            std::os::unix::fs::symlink(last_plugged, &shared)?;
+            assert_eq!(names.open(&own, |path| fs::read_to_string(path))?, "own");
+            fs::remove_file(&shared)?;
+        }
+        Ok(())
+    }
 
     #[test]
     fn a_board_is_followed_to_its_new_number_and_a_replacement_is_taken_at_the_old() -> io::Result<()> {

@@ -171,3 +171,24 @@ fn a_modem_that_is_opened_again_has_only_what_it_left() {
         }
     }
 }
+
+#[test]
+fn a_server_that_keeps_hanging_up_is_given_no_frames_to_charge() {
+    let (listener, (sender, news)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let port = Port::Tcp(listener.local_addr().unwrap().to_string());
+    let _modem = Modem::spawn(Site::new().channel, port, None, move |news| _ = sender.send(news)).unwrap();
+    let mut is_attached =
+        std::iter::from_fn(|| news.recv_timeout(PATIENCE).ok()).filter_map(|news| match news {
+            Notice::Event(ModemEvent::Attached) => Some(true),
+            Notice::Failed(_) => Some(false),
+            _ => None,
+        });
+    let working = listener.accept().unwrap();
+    assert_eq!(is_attached.next(), Some(true));
+    drop(working);
+    for _ in 0..2 {
+        listener.accept().unwrap().0.write_all(b"Device open failure").unwrap();
+    }
+    let _working = listener.accept().unwrap();
+    assert_eq!(Vec::from_iter(is_attached.take(4)), [false, false, false, true]);
+}
