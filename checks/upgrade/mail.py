@@ -51,6 +51,10 @@ class Mail:
         apps = self.collect(in_custody)
         self.talk_again(old_outputs)
         self.sign_a_new_plan()
+        self.use_the_new_plan()
+        # The isle then has no excuse for any problem.
+        self.file.write_text(self.file.read_text() + link_table("west", "isle"))
+        self.sign_a_new_plan()
         self.expect_all_settled(apps)
         compare_commands(self.world, self.region())
 
@@ -186,13 +190,12 @@ class Mail:
     def talk_again(self, old_outputs: Facts) -> None:
         world, new = self.world, self.world.new
         (world.folder / "back").mkdir()
-
-        def carry_receipts() -> bool:
-            world.run(new, "export", world.config("isle"), "back", "--to", "west", "--all")
-            world.run(new, "import", world.config("west"), "back")
-            return not self.unconfirmed("ivy", "dee")
-
-        world.expect(until(carry_receipts, 90), "no stick brings Dee's receipts back")
+        # Dee's app hands its receipts in as it attaches, so the isle has them once it has saved this.
+        world.send(new, "dee", "ivy")
+        time.sleep(3)
+        world.run(new, "export", world.config("isle"), "back", "--to", "west", "--all")
+        world.run(new, "import", world.config("west"), "back")
+        self.expect_confirmed("ivy", "dee")
         for who, to in ("ana", "ben"), ("ben", "ana"), ("ana", "gil"), ("gil", "ana"), ("cai", "ivy"):
             world.send(new, who, to, state="delivered")
         world.send(new, "eve", "ana", state="delivered")
@@ -200,27 +203,31 @@ class Mail:
         world.expect(trust == ["verified"], "Ana's name or trust for Ben is gone")
         expect_kept(world, old_outputs, outputs(world, new))
         # The stick gave the isle copies of emergencies, and with no link it can't know that they arrived.
+        world.expect(until(lambda: world.status("isle")["problems"], 90), "the isle lists no stuck emergency")
         self.expect_no_problems(but=("isle", "emergency"))
 
     def sign_a_new_plan(self) -> None:
-        """The old keys sign it. It links the isle, which then has no excuse for any problem."""
-        world, new = self.world, self.world.new
-        self.file.write_text(self.file.read_text() + link_table("west", "isle"))
-        serial = world.status("west")["plan_serial"]
-        self.sign(new)
-        for node in world.nodes.values():
+        """The old keys sign it."""
+        world, serial = self.world, self.world.status("west")["plan_serial"]
+
+        def has_taken_it(name: str) -> bool:
+            return bool(world.status(name).get("plan_serial", 0) > serial)
+
+        self.sign(world.new)
+        for name, node in world.nodes.items():
             node.send_signal(signal.SIGHUP)
-        is_taken = until(lambda: all(world.status(name).get("plan_serial", 0) > serial for name in KM), 60)
-        world.expect(is_taken, "a node does not take up the new plan")
+            world.expect(until(partial(has_taken_it, name), 20), f"{name} does not take up the new plan")
+
+    def use_the_new_plan(self) -> None:
+        world, new = self.world, self.world.new
         world.sent["ana", "desk"].append(b"Only a test")
-        world.hand_out_plan(new, "deploy", "ana")
-        world.app(new, "ana", "send", "--emergency", "Only a test", "--until", "delivered")
+        test = ("send", "--emergency", "Only a test", "--until", "delivered")
+        world.app(new, "ana", "--region", "deploy/region.plan", *test)
         world.move_in(new, "deploy", {"new": "west"})
         # That card was printed before the upgrade.
         world.app(new, "new", "add", world.cards["ben"])
         world.send(new, "new", "ben", state="delivered")
         world.send(new, "ben", "new")
-        self.expect_no_problems()
 
     def expect_no_problems(self, but: tuple[str, str] | None = None) -> None:
         def problems() -> list[tuple[str, object]]:
@@ -242,6 +249,7 @@ class Mail:
         for (who, to), bodies in world.sent.items():
             world.expect_shown(to, who, bodies, "after the upgrade")
             self.expect_confirmed(who, to)
+        self.expect_no_problems()
         for child in [*apps, *world.nodes.values()]:
             world.expect(child.poll() is None, f"{child.args!r} stopped by itself")
             stop(child, how=signal.SIGKILL)

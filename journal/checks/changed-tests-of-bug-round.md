@@ -55,3 +55,24 @@ It covered each change to an existing test, script, rig, mock, saved trial, chec
 | Names, wording, unit tests' arguments, and samples of unreleased formats | 963c217e, 72f466df, 5f89546a, b0a45944 and others | As strict |
 
 Of the testers' three late trials, 03e897ab keeps two as expected failures. 215001354 is not in the repository.
+
+## From f00efb6d to f717628d
+
+Another model read these, and the rulings are in its words.
+
+| change | commits | ruling |
+| --- | --- | --- |
+| The four tests of a county between play both kinds of border | ccdea96a | Stricter, and it answers the earlier ruling. Both layouts have the same deadlines and checks of delivery. The old layout no longer has to show repairs, which is right, as that county can now send mail round. The new layout still has to |
+| Tests of refused mail, second copies and mail within its reader's reach | d3715cbb, 8a5b4ff0, 2092a02c | These only add tests. No existing assertion, wait, workload or saved trial changed |
+| A phone's first load may take 1.6 MB, not 1.58 | 8ab49e5d | **Eased, with right,** as a recorded cost of the fixes: 1,585 kB. It is a budget of size, and not a fault test. But this is the third raise with no saving sought, and the target of 1.5 MB is missed by 85 kB |
+| A third import takes nothing, and the fourth begins again | d5f98c66 | As strict. The old test pinned `reused_stick_refills_store`, which a6426669 fixed: a stick is imported whole again only once it has nothing new. Every step still requires an exact list |
+| The test of a full phone waits for all three films, not only the last | d5f98c66 | Stricter on receipts, with the same deadline and count. It no longer fails if an earlier film comes well after the last, which it had checked only by a race |
+| A stranger's link must begin no call until the resident sends it, and `outdate` takes a version | f717628d | Stricter. The check of the withheld name stays, and the earlier users of `outdate` behave as before |
+| Ten new scripts enter `open.txt`, and two older ones leave it | 336d78bf, 867559bb, f717628d | Stricter. No script that had to pass became an expected failure |
+| `Program.run` is split in two | 53998e8a | As strict. It still fails on any exit code but 0 |
+| Claim (a): the testers' `upgrade_check.py` was at fault | 53998e8a | **Confirmed.** Its `export --all` gives the isle copies of emergencies for other nodes. The isle has no link or radio, and no stick brings it their receipts. It warns once they are 30 s old, at a round every 5 s, so the check passed only if it looked before that. An operator who does the same still gets a warning about mail that has arrived. The product is unchanged, so `stick_copy_raises_stuck_warning` may not be called fixed |
+| Claim (b): `checks/upgrade` is as strict | 53998e8a | **Confirmed for mail and interfaces from 0.4.0 on, but for the losses in the next row.** It keeps every message, kill, command and check of order. It excuses only the isle's problems of the kind `emergency`, then links the isle and allows no problem at any node. It adds calls, and from 0.5.0 a group, needs and a treaty. It no longer excuses breaks that a changelog lists |
+| What `checks/upgrade` lost | 53998e8a | **Eased in ways that the fault didn't call for.** A new plan may take 60 s, where each node had 20. The isle is now linked and all nodes are signalled together, so no node with no link takes a plan. Dee's receipts may take any number of exports in 90 s, where one had to do. Those three should be put back. Releases before 0.4.0 are no longer covered. The smaller losses are that the radio has 90 s more to be used, that apps must be open before commands go to them, and that Ana takes the new plan in a command of its own, not with her emergency. Two waits in the old release's setup rose from 60 to 600 s, and judge nothing. The cut fiber now stalls where it used to close, which is a different fault |
+| Claim (c): the verdict of `checks/upgrade` doesn't depend on timing | 53998e8a | **Confirmed for the false failure, and refuted as a whole.** The isle's warning is excused whenever it comes, until the isle has a link. But `expect_no_problems` passes at the first clean look, and nothing requires that the isle ever warned. So a quick run could miss a warning that never clears, or one that comes late at another node. It should wait for the isle's warning before linking it, and look again once all mail is confirmed. The releases also meet for a fixed 10 s with no check that anything crossed, and a slow machine can miss deadlines of 30 to 300 s. These rulings come from a model's reading, and no test was run |
+
+The author then put those three back, and added the wait for the isle's warning and the last look.
