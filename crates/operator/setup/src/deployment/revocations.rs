@@ -62,6 +62,7 @@ impl Deployment {
             for theirs in self.kept_plans(region, &[]) {
                 let revoked = region.guests().iter().filter(|it| region.node(it.node).revoked);
                 keys.extend(revoked.map(|it| it.key).filter(|key| theirs.plan.has_retired(key)));
+                keys.extend(self.revoked_since(&theirs));
                 keys.extend(shut_out(region, &theirs.founder, &theirs.plan));
             }
         }
