@@ -19,15 +19,17 @@ pub struct Changed<Name> {
     /// A row keeps its place while it is under way, in case it is lost.
     places: BTreeMap<Name, Place>,
     places_given: u64,
+    pub is_bulk: fn(&Name) -> bool,
 }
 
 impl<Name: Copy + Ord> Changed<Name> {
     pub fn new() -> Self {
-        Self { queue: BTreeSet::new(), places: BTreeMap::new(), places_given: 0 }
+        Self { queue: BTreeSet::new(), places: BTreeMap::new(), places_given: 0, is_bulk: |_| false }
     }
 
     fn placed(&self, name: Name) -> (Place, Name) {
-        (self.places.get(&name).copied().unwrap_or_default(), name)
+        let usual = if (self.is_bulk)(&name) { (Turn::Late, u64::MAX) } else { Place::default() };
+        (self.places.get(&name).copied().unwrap_or(usual), name)
     }
 
     /// False if it was waiting already.

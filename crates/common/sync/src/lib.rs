@@ -10,6 +10,7 @@ mod changed;
 mod compare;
 mod message;
 mod peer;
+mod slices;
 
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ pub trait Table<Name> {
 /// How hard a way may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace {
-    /// A message takes no row that would make it longer than about this. A larger row goes alone.
+    /// A message takes no row that would make it longer than about this. A larger row goes alone, or if it is bulk in slices.
     pub message_bytes: usize,
     /// Messages that may wait for their acknowledgements at once.
     pub most_under_way: usize,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::compare::{Digest, List};
+use crate::slices::Slice;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message<Name> {
@@ -23,6 +24,7 @@ pub(crate) enum Item<Name> {
         opens: bool,
     },
     List(List<Name>),
+    Slice(Name, Slice),
 }
 
 impl<Name: Serialize> Item<Name> {

@@ -12,10 +12,13 @@ use serde::Serialize;
 use crate::changed::{Changed, Turn};
 use crate::compare::{List, Prints};
 use crate::message::{Item, Message};
+use crate::slices::{Arriving, Leaving};
 use crate::{Pace, Table};
 
 /// Of the batches with no acknowledgement, the latest so many are timed.
 const MOST_TIMED: usize = 256;
+/// Any other row may have to wait behind so many messages of bulk.
+const MOST_BULK_UNDER_WAY: usize = 2;
 
 /// One side of a sync. Drop it when the other is out of reach, and [`Peer::meet`] with a new one.
 pub struct Peer<Name> {
@@ -34,6 +37,10 @@ pub struct Peer<Name> {
     /// The latest batch of each row that is not yet acknowledged.
     sent: BTreeMap<Name, u64>,
     under_way: BTreeMap<u64, Batch<Name>>,
+    leaving: Option<Leaving<Name>>,
+    arriving: Arriving,
+    /// A whole row of bulk has gone unanswered. That its slices are taken again doesn't show that it will be.
+    is_bulk_declined: bool,
     patience: Backoff,
     /// When each batch left, also if it has since counted as lost.
     left_at: BTreeMap<u64, Instant>,
@@ -48,6 +55,7 @@ struct Batch<Name> {
     digest: Option<bool>,
     lists: Vec<List<Name>>,
     names: Vec<Name>,
+    is_bulk: bool,
 }
 
 /// What a message has brought.
@@ -76,11 +84,21 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             lacking: BTreeSet::new(),
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
+            leaving: None,
+            arriving: Arriving::default(),
+            is_bulk_declined: false,
             patience: Backoff::new(pace.first_wait, pace.longest_wait),
             left_at: BTreeMap::new(),
             round_trip: Duration::ZERO,
             lost_at: Instant::ZERO,
         }
+    }
+
+    /// Rows of *bulk* go behind all others unless they are given a turn. Little of them is under way at once, and that
+    /// takes no other message's place.
+    pub fn with_bulk(mut self, is_bulk: fn(&Name) -> bool) -> Self {
+        self.changed.is_bulk = is_bulk;
+        self
     }
 
     /// Has the two compare their whole tables, and each send what differs. It is enough that one side asks.
@@ -105,13 +123,26 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     /// A row is new, different or gone.
     pub fn note_change(&mut self, name: Name) {
         self.changed.insert(name);
-        self.lacking.remove(&name);
+        self.begin_anew(name);
     }
 
     /// The same for a row that should go before others, or behind them.
     pub fn note_change_in(&mut self, turn: Turn, name: Name) {
         self.changed.insert_in(turn, name);
+        self.begin_anew(name);
+    }
+
+    /// The other side needs no word of this row.
+    pub fn withdraw(&mut self, name: Name) {
+        self.changed.remove(&name);
+        self.changed.settle(&name);
+        self.sent.remove(&name);
+        self.begin_anew(name);
+    }
+
+    fn begin_anew(&mut self, name: Name) {
         self.lacking.remove(&name);
+        self.leaving.take_if(|leaving| leaving.name == name);
     }
 
     /// Whether a change of this row has yet to be acknowledged.
@@ -149,11 +180,14 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         let prints = LazyCell::new(|| Prints::of(table));
         for item in items {
             match item {
-                Item::Row(name, value) => {
-                    if value.is_some() && self.lacking.remove(&name) {
-                        self.changed.remove(&name);
+                Item::Row(name, value) => heard.rows.push(self.take_row(name, value)),
+                Item::Slice(name, slice) => {
+                    if !self.arriving.add(run, &slice) {
+                        heard.acknowledgement = None;
+                    } else if slice.is_last {
+                        let value = self.arriving.finish();
+                        heard.rows.push(self.take_row(name, Some(value)));
                     }
-                    heard.rows.push((name, value));
                 }
                 Item::Digest { digest, opens } => {
                     (self.lists, self.has_met) = (prints.lists(&digest).into(), true);
@@ -173,14 +207,26 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         heard
     }
 
+    fn take_row(&mut self, name: Name, value: Option<Bytes>) -> (Name, Option<Bytes>) {
+        if value.is_some() && self.lacking.remove(&name) {
+            self.changed.remove(&name);
+        }
+        (name, value)
+    }
+
     fn confirm(&mut self, now: Instant, number: u64) -> Vec<Name> {
         if let Some(left_at) = self.left_at.remove(&number) {
             self.round_trip = now - left_at;
             self.lost_at = self.lost_at.max(now + 2 * self.round_trip);
         }
-        let Some(Batch { mut names, .. }) = self.under_way.remove(&number) else { return Vec::new() };
+        let Some(Batch { mut names, is_bulk, .. }) = self.under_way.remove(&number) else {
+            return Vec::new();
+        };
         self.lost_at = now + self.wait();
-        self.patience.reset();
+        if !(is_bulk && names.is_empty() && self.is_bulk_declined) {
+            self.is_bulk_declined = false;
+            self.patience.reset();
+        }
         names.retain(|name| {
             let is_latest = self.sent.get(name) == Some(&number);
             is_latest && self.sent.remove(name).is_some() && self.changed.settle(name)
@@ -197,25 +243,11 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         if !self.can_send() {
             return None;
         }
-        let mut batch = Batch { digest: self.digest.take(), lists: Vec::new(), names: Vec::new() };
-        let digest = batch.digest.map(|opens| Item::Digest { digest: Prints::of(table).digest(), opens });
-        let mut items = Vec::from_iter(digest);
-        let mut bytes: usize = items.iter().map(Item::bytes).sum();
-        let mut add = |item: Item<Name>| {
-            bytes += item.bytes();
-            (items.is_empty() || bytes <= self.pace.message_bytes).then(|| items.push(item)).is_some()
-        };
-        while let Some(list) = self.lists.pop_front_if(|list| add(Item::List(list.clone()))) {
-            batch.lists.push(list);
-        }
         self.last_number += 1;
-        while let Some(&name) = self.changed.first().filter(|&&name| add(Item::Row(name, table.value(name))))
-        {
-            self.changed.remove(&name);
-            self.lacking.remove(&name);
-            self.sent.insert(name, self.last_number);
-            batch.names.push(name);
-        }
+        let (batch, items) = match self.next_bulk() {
+            Some(name) => self.pack_bulk(name, table),
+            None => self.pack(table),
+        };
         if self.under_way.is_empty() {
             self.lost_at = now + self.wait();
         }
@@ -225,6 +257,61 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         }
         self.under_way.insert(self.last_number, batch);
         Some(Message { run: self.run, number: self.last_number, items })
+    }
+
+    fn pack(&mut self, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
+        let mut batch =
+            Batch { digest: self.digest.take(), lists: Vec::new(), names: Vec::new(), is_bulk: false };
+        let digest = batch.digest.map(|opens| Item::Digest { digest: Prints::of(table).digest(), opens });
+        let mut items = Vec::from_iter(digest);
+        let (mut bytes, most_bytes) = (items.iter().map(Item::bytes).sum::<usize>(), self.pace.message_bytes);
+        let mut add = |item: Item<Name>| {
+            bytes += item.bytes();
+            (items.is_empty() || bytes <= most_bytes).then(|| items.push(item)).is_some()
+        };
+        while let Some(list) = self.lists.pop_front_if(|list| add(Item::List(list.clone()))) {
+            batch.lists.push(list);
+        }
+        while let Some(&name) = self.changed.first()
+            && !(self.changed.is_bulk)(&name)
+            && add(Item::Row(name, table.value(name)))
+        {
+            batch.names.push(self.note_sent(name));
+        }
+        (batch, items)
+    }
+
+    fn pack_bulk(&mut self, name: Name, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
+        let mut batch = Batch { digest: None, lists: Vec::new(), names: Vec::new(), is_bulk: true };
+        let mut leaving = match self.leaving.take_if(|leaving| leaving.name == name) {
+            Some(leaving) => leaving,
+            None => match table.value(name) {
+                Some(value) if value.len() > self.pace.message_bytes => {
+                    Leaving::new(name, self.last_number, value)
+                }
+                value => {
+                    batch.names.push(self.note_sent(name));
+                    return (batch, vec![Item::Row(name, value)]);
+                }
+            },
+        };
+        let slice = leaving.cut(self.pace.message_bytes.div_ceil(MOST_BULK_UNDER_WAY));
+        batch.names.extend(slice.is_last.then(|| self.note_sent(name)));
+        self.leaving = (!slice.is_last).then_some(leaving);
+        (batch, vec![Item::Slice(name, slice)])
+    }
+
+    fn note_sent(&mut self, name: Name) -> Name {
+        self.changed.remove(&name);
+        self.lacking.remove(&name);
+        self.sent.insert(name, self.last_number);
+        name
+    }
+
+    /// The row of bulk that is the next thing to send, if one is.
+    fn next_bulk(&self) -> Option<Name> {
+        let is_comparing = self.digest.is_some() || !self.lists.is_empty();
+        self.changed.first().copied().filter(|name| !is_comparing && (self.changed.is_bulk)(name))
     }
 
     /// It is in the past while there is a message to poll.
@@ -246,11 +333,15 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     /// A way that has stopped answering is tried with one message at a time.
     fn can_send(&self) -> bool {
-        self.has_more()
-            && self.under_way.len() < if self.is_unanswered() { 1 } else { self.pace.most_under_way }
+        let is_bulk = self.next_bulk().is_some();
+        let alike = self.under_way.values().filter(|batch| batch.is_bulk == is_bulk).count();
+        let most = if is_bulk { MOST_BULK_UNDER_WAY } else { self.pace.most_under_way };
+        self.has_more() && alike < if self.is_unanswered() { 1 } else { most }
     }
 
     fn take_back(&mut self) {
+        self.leaving = None;
+        self.is_bulk_declined |= self.sent.keys().any(self.changed.is_bulk);
         self.changed.extend(std::mem::take(&mut self.sent).into_keys());
         for Batch { digest, lists, .. } in std::mem::take(&mut self.under_way).into_values() {
             self.digest = self.digest.max(digest);

@@ -6,6 +6,7 @@ use harbor_routing::{Journey, Router};
 use harbor_store::{Disk, Key};
 
 use crate::custody::{Custody, Rank, is_file};
+use crate::mirror::Duplicates;
 use crate::mirror::ties::Ties;
 use crate::status::Tally;
 use crate::upkeep::Changes;
@@ -19,6 +20,7 @@ pub struct Context<'a, D> {
     pub changes: &'a mut Changes,
     pub routes: &'a mut Router,
     pub ties: &'a mut Ties,
+    pub duplicates: &'a mut Duplicates,
     pub tally: &'a mut Tally,
 }
 

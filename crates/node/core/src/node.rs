@@ -18,7 +18,7 @@ use crate::apps::{Apps, Deposits, Desks};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
 use crate::mirror::ties::{self, Ties};
-use crate::mirror::{Copies, Guardian, Mirroring};
+use crate::mirror::{Copies, Duplicates, Guardian, Mirroring};
 use crate::status::{Status, Tally};
 use crate::stranded;
 use crate::transit::{Stuck, Transit};
@@ -48,6 +48,7 @@ pub struct Node<D> {
     transit: Transit,
     sweep: Sweep,
     ties: Ties,
+    duplicates: Duplicates,
     mirroring: Mirroring,
     guardian: Guardian,
     tally: Tally,
@@ -71,6 +72,7 @@ macro_rules! context {
             changes: &mut $node.changes,
             routes: &mut $node.router,
             ties: &mut $node.ties,
+            duplicates: &mut $node.duplicates,
             tally: &mut $node.tally,
         }
     };
@@ -115,6 +117,7 @@ impl<D: Disk> Node<D> {
             apps,
             router,
             ties: Ties::new(ties_rng),
+            duplicates: Duplicates::default(),
             mirroring: Mirroring::default(),
             guardian: Guardian::new(copies),
             rng,
@@ -291,6 +294,7 @@ impl<D: Disk> Node<D> {
             self.whereabouts.deadline(),
             self.ties.deadline(self.router.epoch()),
             self.mirroring.deadline(),
+            self.duplicates.deadline(),
             self.guardian.deadline(),
             self.custody.commit_deadline(),
             self.apps.deadline(&self.custody),

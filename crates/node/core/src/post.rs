@@ -28,6 +28,7 @@ pub enum Topic {
     FromMirror,
     Calls,
     Passes,
+    Files,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +44,7 @@ impl Letter {
         match self.topic {
             Topic::ToMirror | Topic::FromMirror => Errand::Copies([self.from, to]),
             Topic::Calls => Errand::Calls([self.from, to]),
-            Topic::Passes => Errand::Word,
+            Topic::Passes | Topic::Files => Errand::Word,
         }
     }
 }

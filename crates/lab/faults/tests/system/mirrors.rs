@@ -98,6 +98,32 @@ fn a_copy_does_not_wait_behind_those_of_mail_that_is_less_urgent_or_crosses_anyw
     }
 }
 
+/// A photo fills the link meanwhile. Either the video is being copied, or it is being handed back to a wiped gateway.
+#[test]
+fn a_texts_copy_passes_a_videos_on_a_busy_slow_link() {
+    for (rate_bps, is_handed_back) in [(64_000, false), (128_000, false), (64_000, true)] {
+        let link = format!("carrier = 'wifi', rate_bps = {rate_bps}, delay_ms = 5");
+        let mut story = Story::new([0, 0], &[(0, 1, &link)], &[]);
+        story.crowd = vec![0, 0];
+        let [dee, eve] = [3, 4].map(ResidentId);
+        [BOB, eve].into_iter().for_each(|resident| story.at(1, Action::Move { resident, node: None }));
+        story.send_as(Class::Bulk, if is_handed_back { 10 } else { 1000 }, [dee, eve], 2_000_000);
+        if is_handed_back {
+            story.at(980, Action::Kill(vec![NodeId(0)]));
+            story.at(981, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
+        }
+        story.send_as(Class::Bulk, 1000, if is_handed_back { [CAI, dee] } else { [dee, CAI] }, 1_000_000);
+        (1010..1030).for_each(|at_s| _ = story.send(at_s, [ANN, BOB], 40));
+        story.at(1030, Action::Move { resident: ANN, node: None });
+        story.at(1032, Action::Kill(vec![NodeId(0)]));
+        story.go(1040, BOB, 1);
+        let history = story.play(1300, &[]).history;
+        let shown =
+            history.iter().filter(|it| matches!(&it.what, What::Shown { place, .. } if place.to == BOB));
+        assert_eq!(shown.count(), 20, "{rate_bps} {is_handed_back}");
+    }
+}
+
 #[test]
 fn a_mirror_with_a_slow_disk_keeps_what_it_has_handed_back() {
     ["mirror_hung", "mirror_slow_wrongly_passes"].into_iter().for_each(crate::stranded::play_open);

@@ -26,6 +26,11 @@ impl Aside {
         true
     }
 
+    /// Of the copies that may be the last.
+    pub fn last_copy_bytes(&self) -> u64 {
+        self.copy_bytes - self.spare_copy_bytes - self.exchanged_bytes
+    }
+
     pub fn shrink(&mut self) {
         self.sizes.shrink_to(2 * self.sizes.len());
     }
@@ -42,6 +47,7 @@ impl<D: Disk> Custody<D> {
         let bytes = self.store.record_len(key).unwrap_or(0);
         if self.aside.sizes.insert(key, bytes as u32).is_none() {
             self.aside.bytes += bytes as u64;
+            self.inherited.forget(key);
             self.destinations.subtract(&entry, bytes);
         }
     }
@@ -59,7 +65,7 @@ impl<D: Disk> Custody<D> {
         self.aside.copy_bytes
     }
 
-    /// Says how much is held for other nodes, and how much of that would give way. The rest counts as mail does.
+    /// Says how much is held for other nodes, and how much of that would give way. The rest counts as `inherited` mail does.
     pub fn set_copy_bytes(&mut self, bytes: u64, spare_bytes: u64) {
         let before = std::mem::replace(&mut self.aside.copy_bytes, bytes);
         let spare_before = std::mem::replace(&mut self.aside.spare_copy_bytes, spare_bytes);

@@ -20,7 +20,9 @@ pub struct Tag {
 }
 
 impl Tag {
-    pub(super) fn of(Key(key): Key, entry: &Entry) -> Self {
+    pub const LEAST: Self = Self { key: 0, fingerprint: [0; 4] };
+
+    pub fn of(Key(key): Key, entry: &Entry) -> Self {
         Self { key, fingerprint: entry.fingerprint.0.to_be_bytes() }
     }
 

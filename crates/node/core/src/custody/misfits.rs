@@ -50,12 +50,12 @@ impl<D: Disk> Custody<D> {
 
     /// The same for a mirror's copy.
     pub fn take_over(&mut self, now: Instant, bundle: Bundle, rank: super::Rank) -> Option<Key> {
-        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, true))
+        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.inherit(now, bundle, rank, true))
     }
 
     /// The same, but never in the reserve.
     pub fn take_over_to_wait(&mut self, now: Instant, bundle: Bundle, rank: super::Rank) -> Option<Key> {
-        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, false))
+        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.inherit(now, bundle, rank, false))
     }
 
     /// The same for a record that this node once had, whose sender may have finished with it. So she is charged only if she claims it.

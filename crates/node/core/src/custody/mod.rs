@@ -12,6 +12,7 @@ mod clock;
 mod entry;
 mod exposure;
 mod index;
+mod inherited;
 mod misfits;
 mod moves;
 mod offers;
@@ -39,6 +40,7 @@ pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 use exposure::Exposure;
 pub use exposure::{Rank, Tag};
 pub use index::Index;
+use inherited::Inherited;
 use misfits::Misfits;
 use offers::Offers;
 pub use orphans::Orphans;
@@ -72,6 +74,7 @@ pub struct Custody<D> {
     released: Released,
     destinations: Destinations,
     aside: Aside,
+    inherited: Inherited,
     exposure: Exposure,
     misfits: Misfits,
     serial: u32,
@@ -90,7 +93,7 @@ impl<D: Disk> Custody<D> {
     ) -> Result<Self, Error> {
         let mut entries = index::Entries::new();
         let (mut accounts, mut released) = (Accounts::new(), Released::default());
-        let mut destinations = Destinations::default();
+        let (mut destinations, mut inherited) = (Destinations::default(), Inherited::new());
         let mut watched = Watched::default();
         let mut exposure = Exposure::default();
         let mut readings = Readings::default();
@@ -105,6 +108,7 @@ impl<D: Disk> Custody<D> {
                 accounts.charge(key, sender, bytes.len());
             }
             destinations.note_exemption(key, &record);
+            inherited.note(key, &record, bytes.len());
             destinations.add(&record.entry(), bytes.len());
             watched.note(key, record.bundle.envelope.kind, sealed);
             entries.insert(key, record.entry());
@@ -135,6 +139,7 @@ impl<D: Disk> Custody<D> {
             released,
             destinations,
             aside: Aside::default(),
+            inherited,
             exposure,
             misfits: Misfits::default(),
             serial: 0,
@@ -172,6 +177,7 @@ impl<D: Disk> Custody<D> {
         }
         self.index.insert(key, entry);
         self.destinations.note_exemption(key, record);
+        self.inherited.note(key, record, bytes.len());
         self.set_exposed(key, self.is_origin_of(entry.fingerprint));
         self.destinations.add(&entry, bytes.len());
         self.review_at(entry.expires);
@@ -225,6 +231,7 @@ impl<D: Disk> Custody<D> {
             self.destinations.subtract(&entry, self.store.record_len(key).unwrap_or(0));
         }
         self.index.remove(key);
+        self.inherited.forget(key);
         self.offers.forget(key);
         self.unreadable.forget(key);
         self.store.remove(key);
@@ -233,6 +240,10 @@ impl<D: Disk> Custody<D> {
     /// For the records that are no bundles, and for the driver's syncs.
     pub fn store_mut(&mut self) -> &mut Store<D> {
         &mut self.store
+    }
+
+    pub fn store_and_index(&mut self) -> (&mut Store<D>, &Index) {
+        (&mut self.store, &self.index)
     }
 
     pub fn store_stats(&self) -> Stats {
@@ -277,6 +288,7 @@ impl<D: Disk> Custody<D> {
             + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
             + self.destinations.memory_bytes()
             + self.aside.memory_bytes()
+            + self.inherited.memory_bytes()
             + self.accounts.memory_bytes()
     }
 

@@ -20,17 +20,18 @@ impl<D: Disk> Custody<D> {
 
     /// The same for one that no other node keeps for repair, so that it wants a mirror.
     pub fn take_in_alone(&mut self, now: Instant, bundle: Bundle, can_leave: bool) -> Option<Key> {
-        self.take_in_exposed(now, bundle, Rank::Second, can_leave)
+        self.take_in_as(now, bundle, true, Exemption::None, || can_leave)
+            .inspect(|&key| self.expose(key, Rank::Second))
     }
 
-    pub(super) fn take_in_exposed(
+    pub(super) fn inherit(
         &mut self,
         now: Instant,
         bundle: Bundle,
         rank: Rank,
         can_leave: bool,
     ) -> Option<Key> {
-        self.take_in_as(now, bundle, rank == Rank::Second, Exemption::None, || can_leave)
+        self.take_in_as(now, bundle, rank == Rank::Second, Exemption::Inherited, || can_leave)
             .inspect(|&key| self.expose(key, rank))
     }
 
@@ -52,7 +53,7 @@ impl<D: Disk> Custody<D> {
             self.make_room_for_refused(bundle.envelope.sealed.len() as u64);
             return None;
         }
-        if exemption == Exemption::None && self.passes_alone(bundle.envelope.sealed.len() as u64) {
+        if exemption != Exemption::WaitsForAir && self.passes_alone(bundle.envelope.sealed.len() as u64) {
             exemption = Exemption::PassesAlone;
         }
         self.take(&Record { stands_alone, exemption, ..self.record_of(now, id, bundle) })

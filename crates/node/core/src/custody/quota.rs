@@ -166,7 +166,7 @@ impl Destinations {
 
     pub(super) fn note_exemption(&mut self, key: Key, record: &Record) {
         match record.exemption {
-            Exemption::None => {}
+            Exemption::None | Exemption::Inherited => {}
             Exemption::WaitsForAir => self.bulk_for_air.0.push((key, record.fingerprint)),
             Exemption::PassesAlone => self.passing_file = Some(record.fingerprint),
         }
@@ -268,7 +268,8 @@ impl<D: Disk> Custody<D> {
     }
 
     fn is_under(&self, claim: Claim, sealed_bytes: u64) -> bool {
-        self.percent_full_with(sealed_bytes) < claim.full_percent()
+        self.percent_full_without(self.uncounted_inheritance_bytes(claim), sealed_bytes)
+            < claim.full_percent()
             || claim != Claim::Bulk && !is_file(sealed_bytes) && {
                 let beyond = self
                     .destinations
@@ -501,7 +502,8 @@ impl<D: Disk> Custody<D> {
     }
 
     fn percent_full_without(&self, ignored_bytes: u64, sealed_bytes: u64) -> u64 {
-        let ignored_bytes = ignored_bytes.max(self.bulk_for_air_bytes());
+        let ignored_bytes =
+            ignored_bytes.max(self.bulk_for_air_bytes()).max(self.uncounted_inheritance_bytes(Claim::Text));
         let bytes = self.store.stats().live_bytes.saturating_sub(self.aside.bytes + ignored_bytes)
             + sealed_bytes
             + OVERHEAD_BYTES;

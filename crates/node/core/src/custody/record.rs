@@ -50,6 +50,7 @@ const RETURNED: u8 = 4;
 const STANDS_ALONE: u8 = 8;
 const WAITS_FOR_AIR: u8 = 16;
 const PASSES_ALONE: u8 = 32;
+const INHERITED: u8 = 64;
 
 /// Why a bundle that was let into a crowded store does not count against other mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,7 @@ pub enum Exemption {
     None,
     WaitsForAir,
     PassesAlone,
+    Inherited,
 }
 
 /// The start of a sender's key: too long for anyone to make a key that matches it.
@@ -138,7 +140,8 @@ impl Record {
                 | flag(RETURNED, self.has_returned)
                 | flag(STANDS_ALONE, self.stands_alone)
                 | flag(WAITS_FOR_AIR, self.exemption == Exemption::WaitsForAir)
-                | flag(PASSES_ALONE, self.exemption == Exemption::PassesAlone),
+                | flag(PASSES_ALONE, self.exemption == Exemption::PassesAlone)
+                | flag(INHERITED, self.exemption == Exemption::Inherited),
         );
         out.put_u32(self.fingerprint.0);
         // Rounded up, so that nothing expires early.
@@ -209,9 +212,10 @@ impl Record {
                 sender,
                 has_returned: flags & RETURNED != 0,
                 stands_alone: flags & STANDS_ALONE != 0,
-                exemption: match flags & (WAITS_FOR_AIR | PASSES_ALONE) {
+                exemption: match flags & (WAITS_FOR_AIR | PASSES_ALONE | INHERITED) {
                     WAITS_FOR_AIR => Exemption::WaitsForAir,
                     PASSES_ALONE => Exemption::PassesAlone,
+                    INHERITED => Exemption::Inherited,
                     _ => Exemption::None,
                 },
                 is_first_version,

@@ -14,10 +14,10 @@ use harbor_sync::{Peer, Table, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::lingering::Lingering;
-use super::rows::{self, Item, Name, ToHolder, ToWard};
+use super::rows::{self, Item, Label, Name, PIECE_BYTES, ToHolder, ToWard};
 use super::ties::Run;
 use crate::custody::record::COPY_V1;
-use crate::custody::{Rank, Record};
+use crate::custody::{Index, Rank, Record, Tag};
 
 /// More than all wards have under way, unless the disk has hung. They send again what gets no answer.
 const MOST_ANSWERS: usize = 1024;
@@ -103,6 +103,8 @@ pub struct Copies {
 /// Where copies are kept, with its clock's reading.
 pub struct Shelf<'a, D> {
     pub store: &'a mut Store<D>,
+    /// Those that the same store has in custody.
+    pub bundles: Option<&'a Index>,
     pub uptime: Duration,
 }
 
@@ -268,6 +270,21 @@ impl Copies {
         self.held.get_mut(&ward)?.get_mut(&name)
     }
 
+    fn pieces_mut(&mut self, ward: NodeId, item: Item) -> impl Iterator<Item = &mut Copy> {
+        let held = self.held.get_mut(&ward).into_iter();
+        held.flat_map(move |held| held.range_mut((item, 0)..(item, item.pieces())).map(|(_, copy)| copy))
+    }
+
+    /// How many of an item's pieces are here before the first that is not.
+    fn progress(&self, ward: NodeId, item: Item) -> u16 {
+        let held = self.held.get(&ward).into_iter().flat_map(|held| held.range((item, 0)..));
+        held.zip(item.names()).take_while(|((held, _), name)| *held == name).count() as u16
+    }
+
+    fn is_owed(&mut self, ward: NodeId, item: Item) -> bool {
+        self.pieces_mut(ward, item).any(|copy| copy.is_owed)
+    }
+
     /// A row as it stands now: a message has aged here.
     pub fn read<D: Disk>(&self, shelf: &mut Shelf<D>, ward: NodeId, name: Name) -> Result<Bytes, Error> {
         let copy = self.held.get(&ward).and_then(|held| held.get(&name)).ok_or(Error::NoSuchKey)?;
@@ -295,10 +312,16 @@ impl Copies {
         let heard = peer.handle(now, message, &View { copies: self, shelf, ward });
         // A ward that has restarted has forgotten the pieces that it had acknowledged.
         if has_restarted {
-            let owed = self.items(ward).filter(|(_, copy)| copy.is_owed);
-            owed.flat_map(|(item, _)| item.names()).for_each(|name| peer.note_change(name));
+            for (item, _) in self.items(ward).filter(|(_, copy)| copy.is_owed) {
+                item.names().for_each(|name| peer.note_change(name));
+            }
         }
-        for name @ (item, _) in heard.confirmed {
+        for name @ (item, piece) in heard.confirmed {
+            // The ward has heard which file is owed to it, and has not yet said that it has that.
+            if piece == item.pieces() && self.is_owed(ward, item) && !item.names().any(|it| peer.owes(it)) {
+                self.pieces_mut(ward, item).for_each(|copy| copy.is_owed = true);
+                item.names().for_each(|name| peer.note_change(name));
+            }
             let is_done = |copy: &mut Copy| copy.was_sent_back || matches!(item, Item::Sent(_));
             if self.get_mut(ward, name).is_some_and(is_done)
                 && item.names().all(|name| !peer.owes(name) && self.get_mut(ward, name).is_some_and(is_done))
@@ -308,51 +331,128 @@ impl Copies {
         }
         let is_urgent =
             heard.rows.iter().any(|(name, row)| row.as_ref().is_some_and(|row| is_emergency(*name, row)));
-        let mut refused = Vec::new();
+        let (mut refused, mut has) = (Vec::new(), Vec::new());
         for (name @ (item, piece), row) in heard.rows {
-            match (row, self.get_mut(ward, name)) {
-                _ if matches!(item, Item::Sent(_)) || piece >= item.pieces() => {}
-                // In a later run its own may be this very copy, handed back and not yet on its disk.
-                (Some(_), Some(copy)) if copy.is_yielding && copy.run == run => {
-                    self.give_up(shelf.store, ward, item);
-                    refused.push(item);
-                }
-                // Its record keeps the earlier run, which after a restart here costs only its being sent again.
-                (Some(_), Some(copy)) => {
-                    *copy = Copy { run, is_owed: false, was_sent_back: false, is_yielding: false, ..*copy }
-                }
-                (Some(row), None) => {
-                    let file_bytes = room.file_bytes.min(shelf.spare_bytes().max(0).cast_unsigned());
-                    let has_room = self.fits(Room { file_bytes, ..room }, ward, name, &row);
-                    if !(has_room && self.put(shelf, ward, run, name, &row)) {
-                        refused.push(item);
-                    }
-                }
-                (None, Some(&mut copy)) if !copy.is_owed => {
-                    if copy.run == run || item.names().any(|name| self.get_mut(ward, name).is_none()) {
-                        self.remove(shelf.store, ward, item);
-                        continue;
-                    }
-                    for name in item.names() {
-                        self.get_mut(ward, name).into_iter().for_each(|copy| copy.is_owed = true);
-                        peer.note_change_in(
-                            if copy.is_emergency {
-                                Turn::Urgent
-                            } else if item.is_file() {
-                                Turn::Late
-                            } else {
-                                Turn::Usual
-                            },
-                            name,
-                        );
-                    }
-                }
-                (None, _) => {}
+            if matches!(item, Item::Sent(_)) || name > item.label() || item.pieces() == 0 {
+                continue;
+            }
+            let Some(row) = row else {
+                self.note_lack(shelf.store, (ward, peer), run, item);
+                continue;
+            };
+            if name == item.label() && !self.renew(shelf.store, (ward, peer), run, item) {
+                refused.push(item);
+            } else if piece == item.pieces() {
+                self.complete_from_twin(shelf, room, (ward, run), item, &row);
+                has.push((item, self.progress(ward, item)));
+            } else if !self.take(shelf, room, (ward, run), name, &row) {
+                refused.push(item);
             }
         }
         if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
-            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused, is_urgent }));
+            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused, has, is_urgent }));
         }
+    }
+
+    /// Stores a piece, unless it is here. False if there is no room.
+    fn take<D: Disk>(
+        &mut self,
+        shelf: &mut Shelf<D>,
+        room: Room,
+        (ward, run): (NodeId, Run),
+        name: Name,
+        row: &[u8],
+    ) -> bool {
+        self.get_mut(ward, name).is_some() || {
+            let file_bytes = room.file_bytes.min(shelf.spare_bytes().max(0).cast_unsigned());
+            self.fits(Room { file_bytes, ..room }, ward, name, row) && self.put(shelf, ward, run, name, row)
+        }
+    }
+
+    /// The ward has the item in this run. False if its copy has been given up for that.
+    fn renew<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        (ward, peer): (NodeId, &mut Peer<Name>),
+        run: Run,
+        item: Item,
+    ) -> bool {
+        // In a later run its own may be this very copy, handed back and not yet on its disk.
+        if self.pieces_mut(ward, item).any(|copy| copy.is_yielding && copy.run == run) {
+            self.give_up(store, ward, item);
+            return false;
+        }
+        // Its records keep the earlier run, which after a restart here costs only the label's being sent again.
+        for copy in self.pieces_mut(ward, item) {
+            *copy = Copy { run, is_owed: false, was_sent_back: false, is_yielding: false, ..*copy };
+        }
+        if item.is_file() {
+            item.names().for_each(|name| peer.withdraw(name));
+        }
+        true
+    }
+
+    /// The ward lacks the item in this run.
+    fn note_lack<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        (ward, peer): (NodeId, &mut Peer<Name>),
+        run: Run,
+        item: Item,
+    ) {
+        let Some(&mut copy) = self.pieces_mut(ward, item).find(|copy| !copy.is_owed) else { return };
+        if copy.run == run || self.progress(ward, item) < item.pieces() {
+            return self.remove(store, ward, item);
+        }
+        self.pieces_mut(ward, item).for_each(|copy| copy.is_owed = true);
+        rows::send_label(peer, item, if copy.is_emergency { Turn::Urgent } else { Turn::Usual });
+    }
+
+    /// A file needs no pieces from its ward if its sealed bytes are here: in custody, or in the copy of an earlier record.
+    fn complete_from_twin<D: Disk>(
+        &mut self,
+        shelf: &mut Shelf<D>,
+        room: Room,
+        (ward, run): (NodeId, Run),
+        item: Item,
+        label: &[u8],
+    ) {
+        let (Item::Message { tag, pieces }, Ok(Label { id, header })) = (item, postcard::from_bytes(label))
+        else {
+            return;
+        };
+        if self.progress(ward, item) == pieces {
+            return;
+        }
+        let is_twin = |record: &Record| record.bundle.envelope.id() == id;
+        let mut bundles =
+            shelf.bundles.into_iter().flat_map(|index| index.with_fingerprint(tag.fingerprint()));
+        let in_custody =
+            bundles.find_map(|(key, _)| Record::decode(&shelf.store.get(key).ok()?).filter(is_twin));
+        let twin = in_custody.or_else(|| {
+            let alike = self.held.get(&ward)?.range((Item::Message { pieces, tag: Tag::LEAST }, 0)..);
+            let alike = alike.map(|(&name, _)| name).take_while(|name| name.0.pieces() == pieces);
+            alike.filter(|name| name.1 == pieces - 1).find_map(|(other, _)| {
+                matches!(other, Item::Message { tag: its, .. } if its.fingerprint() == tag.fingerprint())
+                    .then_some(())?;
+                rows::assemble(tag, &self.read_all(shelf, ward, other).ok()?).filter(is_twin)
+            })
+        });
+        let Some(record) = twin.map(|twin| [header, twin.bundle.envelope.sealed].concat()) else { return };
+        if record.len().div_ceil(PIECE_BYTES) == usize::from(pieces) {
+            item.names()
+                .zip(record.chunks(PIECE_BYTES))
+                .all(|(name, row)| self.take(shelf, room, (ward, run), name, row));
+        }
+    }
+
+    pub fn read_all<D: Disk>(
+        &self,
+        shelf: &mut Shelf<D>,
+        ward: NodeId,
+        item: Item,
+    ) -> Result<Vec<Bytes>, Error> {
+        item.names().map(|name| self.read(shelf, ward, name)).collect()
     }
 
     /// The ward has it back. A hung disk takes no new copy of a message, so there the old one stays, and is found to be
@@ -379,7 +479,7 @@ impl Copies {
         let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
         let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
         while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
-            letters.push(ToWard { message, refused: Vec::new(), is_urgent: false });
+            letters.push(ToWard { message, refused: Vec::new(), has: Vec::new(), is_urgent: false });
         }
         letters
     }
@@ -394,11 +494,16 @@ struct View<'a, 'b, D> {
 
 impl<D: Disk> Table<Name> for View<'_, '_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
-        let held = self.copies.held.get(&self.ward).into_iter().flatten();
-        held.map(|(&name, copy)| (name, copy.run.print())).collect()
+        // A file that lacks a piece must differ from the ward's.
+        let is_partial = |item: Item| item.is_file() && self.copies.progress(self.ward, item) < item.pieces();
+        let items = self.copies.items(self.ward);
+        items.map(|(item, copy)| (item.label(), copy.run.print() ^ u64::from(is_partial(item)))).collect()
     }
 
     fn value(&mut self, name: Name) -> Option<Bytes> {
+        if name.1 == name.0.pieces() {
+            return self.copies.is_owed(self.ward, name.0).then(Bytes::new);
+        }
         self.copies
             .get_mut(self.ward, name)
             .filter(|copy| copy.is_owed || matches!(name.0, Item::Sent(_)))?;

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use harbor_store::{Config, Disk, Error, Store};
-use harbor_sync::{Pace, Peer};
+use harbor_sync::{Pace, Peer, Turn};
 
 use super::copies::{Copies, Room, Shelf};
-use super::rows::Name;
+use super::rows::{self, Name};
 use crate::custody::{Clock, Readings, Timekeeper};
 use crate::post;
 
@@ -31,7 +31,7 @@ pub struct SecondFolder<D> {
 impl<D: Disk> SecondFolder<D> {
     /// `quota_bytes` is the node's, and its files take at most as much again. Each letter says it anew.
     pub fn open(disk: D, quota_bytes: u64, seed: u64) -> Result<Self, Error> {
-        let (mut copies, mut peer) = (Copies::default(), Peer::new(seed, Pace::LINK));
+        let (mut copies, mut peer) = (Copies::default(), rows::peer(seed, Pace::LINK));
         let config = Config { quota_bytes, seed };
         let mut readings = Readings::default();
         let mut store = Store::open(disk, config, |key, record| {
@@ -46,7 +46,7 @@ impl<D: Disk> SecondFolder<D> {
     pub fn handle_letter(&mut self, now: Instant, letter: &[u8]) {
         let Ok((quota_bytes, letter)) = postcard::from_bytes(letter) else { return };
         self.store.set_quota(quota_bytes);
-        let mut shelf = Shelf { store: &mut self.store, uptime: self.clock.uptime(now) };
+        let mut shelf = Shelf { store: &mut self.store, bundles: None, uptime: self.clock.uptime(now) };
         // What is less urgent can give way to it.
         let has_room = shortfall_bytes(&shelf) <= self.copies.bytes();
         let limit_bytes = if has_room { quota_bytes / 6 * 5 } else { 0 };
@@ -59,14 +59,14 @@ impl<D: Disk> SecondFolder<D> {
         if self.copies.bytes() > 0 && self.timekeeper.next <= now {
             self.timekeeper.write(now, &self.clock, &mut self.store);
         }
-        let mut shelf = Shelf { store: &mut self.store, uptime: self.clock.uptime(now) };
+        let mut shelf = Shelf { store: &mut self.store, bundles: None, uptime: self.clock.uptime(now) };
         // The disk may be the store's own, which needs its last room more.
         let mut short_bytes = shortfall_bytes(&shelf);
         let mut items = Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| short_bytes > 0));
         items.sort_by_key(|(item, copy)| copy.order_of_yielding(*item));
         while let Some((item, copy)) = items.pop_if(|_| short_bytes > 0) {
             short_bytes = short_bytes.saturating_sub(self.copies.begin_yielding(WARD, item));
-            (!copy.is_yielding).then(|| self.peer.note_change((item, 0)));
+            (!copy.is_yielding).then(|| rows::send_label(&mut self.peer, item, Turn::Usual));
         }
         if shelf.spare_bytes() < 0
             && std::mem::replace(&mut self.waste_bytes, waste_bytes(&shelf)) < self.waste_bytes

@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark};
-use harbor_sync::{Pace, Peer};
+use harbor_sync::{Pace, Peer, Turn};
 
 use super::copies::{Copies, Copy, Room, Shelf};
 use super::rows::{self, Item, Name, ToHolder};
@@ -121,7 +121,7 @@ impl Guardian {
             if matches!(item, Item::Sent(_)) {
                 self.copies.remove(cx.custody.store_mut(), node, item);
             }
-            self.wards.entry(node).and_modify(|ward| ward.peer.note_change((item, 0)));
+            self.wards.entry(node).and_modify(|ward| rows::send_label(&mut ward.peer, item, Turn::Usual));
         }
         if self.copies.bytes() > limit_bytes(cx, &self.copies) {
             self.next_clearing = cx.now + TRY_AGAIN / 10;
@@ -135,7 +135,7 @@ impl Ward {
         let (is_reached, next_meeting, unanswered_since, acted_on, discharged_at, next_action, sent) =
             Default::default();
         Self {
-            peer: Peer::new(0, Pace::LINK),
+            peer: rows::peer(0, Pace::LINK),
             is_reached,
             next_meeting,
             link_changes: 0,
@@ -198,7 +198,7 @@ impl Ward {
         let durable = cx.custody.store_mut().durable();
         for (item, Successor { run, .. }) in self.sent.extract_if(.., |_, it| it.mark <= durable) {
             copies.remove(cx.custody.store_mut(), node, item);
-            item.names().for_each(|name| self.peer.note_change(name));
+            self.peer.note_change(item.label());
             if let Item::Message { pieces: 1, tag } = item {
                 copies.put(&mut shelf(cx), node, run, (Item::Sent(tag), 0), &[]);
                 self.peer.note_change((Item::Sent(tag), 0));
@@ -265,9 +265,7 @@ fn send_on<D: Disk>(
     copies: &Copies,
     deposits: &mut Deposits,
 ) -> Outcome {
-    let pieces: Result<Vec<_>, _> =
-        item.names().map(|name| copies.read(&mut shelf(cx), ward, name)).collect();
-    match (item, pieces) {
+    match (item, copies.read_all(&mut shelf(cx), ward, item)) {
         (_, Err(Error::Disk(_))) => return Outcome::NotYet,
         (Item::Roster { .. }, Ok(pieces)) => {
             cx.ties.stand_in_for(ward);
@@ -292,7 +290,9 @@ fn send_on<D: Disk>(
 }
 
 fn shelf<'a, D: Disk>(cx: &'a mut Context<D>) -> Shelf<'a, D> {
-    Shelf { uptime: cx.custody.clock.uptime(cx.now), store: cx.custody.store_mut() }
+    let uptime = cx.custody.clock.uptime(cx.now);
+    let (store, index) = cx.custody.store_and_index();
+    Shelf { store, bundles: Some(index), uptime }
 }
 
 /// What the store leaves to copies.

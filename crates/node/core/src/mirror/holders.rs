@@ -13,19 +13,17 @@ use harbor_store::Disk;
 use harbor_sync::{Peer, Table, Turn};
 
 use super::returns::Returns;
-use super::rows::{self, Item, Name, PIECE_BYTES};
+use super::rows::{self, Item, Label, Name, PIECE_BYTES};
 use super::ties::Run;
 use crate::apps::{Apps, DepositId, Edition};
 use crate::context::Context;
 use crate::custody::{Custody, Rank, Record, Tag, record};
+use crate::post;
 
 /// A holder that was full or slow is passed over for this long.
 pub const SHUNNING: Duration = Duration::from_secs(60);
-/// Texts wait behind the pieces of files that are under way.
-const MOST_PIECES_UNDER_WAY: usize = 2;
-/// An emergency's copy waits behind those pieces too. So where one takes longer than the first of these, a file is
-/// copied only if all of it would cross within the second.
-const LONGEST_CROSSINGS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
+/// A holder is far if a file takes longer than this to cross to it.
+const LONG_CROSSING: Duration = Duration::from_secs(30);
 
 /// What a ward wants a copy of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +43,7 @@ impl Original {
         }
     }
 
-    fn item(self, bytes: u32) -> Item {
+    pub fn item(self, bytes: u32) -> Item {
         let pieces = bytes.div_ceil(PIECE_BYTES as u32) as u16;
         match self {
             Self::Message(tag) => Item::Message { pieces, tag },
@@ -85,9 +83,8 @@ pub struct Holder {
     pub is_reached: bool,
     /// It has been given some, or has yet to hear that the last is finished.
     pub may_hold_messages: bool,
-    /// The pieces of files that wait, smallest file first, and those that the peer has been given.
-    waiting: BTreeSet<Name>,
-    under_way: Vec<Name>,
+    /// The files that it is not known to have whole.
+    unfinished: BTreeSet<Item>,
     /// By rank, for texts and for files.
     full_until: [[Instant; 2]; 2],
     pub slow_until: Instant,
@@ -97,7 +94,7 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(peer: Peer<Name>) -> Self {
-        let (given, bytes, waiting, under_way, full_until, slow_until) = Default::default();
+        let (given, bytes, unfinished, full_until, slow_until) = Default::default();
         Self {
             peer,
             given,
@@ -107,30 +104,20 @@ impl Holder {
             bytes,
             is_reached: true,
             may_hold_messages: false,
-            waiting,
-            under_way,
+            unfinished,
             full_until,
             slow_until,
             returns: Returns::default(),
         }
     }
 
-    pub fn has_room<D: Disk>(
-        &self,
-        cx: &mut Context<D>,
-        node: NodeId,
-        original: Original,
-        bytes: u32,
-    ) -> bool {
+    pub fn has_room<D: Disk>(&self, cx: &Context<D>, node: NodeId, original: Original, bytes: u32) -> bool {
         let (quota_bytes, is_file) =
             (cx.routes.graph().plan().region.node(node).storage_bytes, original.item(bytes).is_file());
         let rank = original.rank(cx.custody);
         self.full_until[rank as usize][usize::from(is_file)] <= cx.now
             && self.given.len() < rows::most_items(rank)
             && self.bytes[rank as usize] + u64::from(bytes) <= rows::share_bytes(quota_bytes, rank, is_file)
-            && (!is_file
-                || !is_far(cx, node, bytes)
-                || rows::crossing(cx, node, PIECE_BYTES) <= LONGEST_CROSSINGS[0])
     }
 
     /// Whether it could not send this file on, for which it must hold it twice.
@@ -146,19 +133,45 @@ impl Holder {
             self.thirds.extend((rank == Rank::Third).then_some(original));
             self.bytes[rank as usize] += u64::from(bytes);
         }
-        original.item(bytes).names().for_each(|name| self.send(name, turn));
+        let item = original.item(bytes);
+        self.send_label(item, turn);
+        self.note_progress(item, 0);
     }
 
-    /// For a row that the holder says it lacks, as when it has had to make room.
-    pub fn give_again(&mut self, name: Name, turn: Turn) {
-        if self.is_given(name.0) && !self.peer.owes(name) && !self.waiting.contains(&name) {
-            self.send(name, turn);
+    /// For an item that the holder asks about, as when it has to make room.
+    pub fn give_again(&mut self, item: Item, turn: Turn) {
+        if self.is_given(item) && !self.peer.owes(item.label()) {
+            self.send_label(item, turn);
         }
     }
 
-    fn send(&mut self, name: Name, turn: Turn) {
-        self.urgent.extend((turn == Turn::Urgent).then_some(name));
-        if name.0.is_file() { _ = self.waiting.insert(name) } else { self.peer.note_change_in(turn, name) }
+    fn send_label(&mut self, item: Item, turn: Turn) {
+        self.urgent.extend((turn == Turn::Urgent).then_some(item.label()));
+        rows::send_label(&mut self.peer, item, turn);
+    }
+
+    /// It has so many of a file's first pieces, and is sent the rest.
+    pub fn note_progress(&mut self, item: Item, pieces: u16) {
+        if !item.is_file() || !self.is_given(item) {
+            return;
+        }
+        self.unfinished.insert(item);
+        for name in item.names() {
+            if name.1 < pieces {
+                self.peer.withdraw(name);
+            } else if !self.peer.owes(name) {
+                self.peer.note_change(name);
+            }
+        }
+    }
+
+    /// For an item of which it has acknowledged a row. True if it has all of it now.
+    pub fn note_confirmed(&mut self, item: Item) -> bool {
+        let is_whole = self.is_given(item) && !self.owes_item(item);
+        if is_whole {
+            self.unfinished.remove(&item);
+        }
+        is_whole
     }
 
     pub fn take_back(&mut self, original: Original) {
@@ -167,9 +180,12 @@ impl Holder {
         self.bytes[self.rank(original) as usize] -= u64::from(bytes);
         self.thirds.remove(&original);
         self.unheard.extend(matches!(original, Original::Message(_)).then_some(original));
-        item.names().for_each(|name| self.peer.note_change(name));
+        self.unfinished.remove(&item);
         if item.is_file() {
-            self.waiting.retain(|name| name.0 != item);
+            item.names().for_each(|name| self.peer.withdraw(name));
+            self.send_label(item, Turn::Late);
+        } else {
+            self.peer.note_change(item.label());
         }
     }
 
@@ -201,9 +217,11 @@ impl Holder {
 
     /// Whether it has been given this, and has yet to say that all of it is on its disk.
     pub fn owes(&self, original: Original) -> bool {
-        let Some(item) = self.given.get(&original).map(|&bytes| original.item(bytes)) else { return false };
-        item.is_file() && self.waiting.iter().any(|name| name.0 == item)
-            || item.names().any(|name| self.peer.owes(name))
+        self.given.get(&original).is_some_and(|&bytes| self.owes_item(original.item(bytes)))
+    }
+
+    fn owes_item(&self, item: Item) -> bool {
+        (0..=item.label().1).rev().any(|row| self.peer.owes((item, row)))
     }
 
     pub fn owes_emergency(&mut self) -> bool {
@@ -212,29 +230,18 @@ impl Holder {
     }
 
     pub fn waiting_bytes(&self) -> u32 {
-        (self.waiting.len() * PIECE_BYTES).try_into().unwrap_or(u32::MAX)
+        let pieces: usize = self.unfinished.iter().map(|item| usize::from(item.pieces())).sum();
+        (pieces * PIECE_BYTES).try_into().unwrap_or(u32::MAX)
     }
 
     pub fn has_messages(&self) -> bool {
         matches!(self.given.keys().next(), Some(Original::Message(_)))
     }
-
-    pub fn feed_files(&mut self) {
-        self.under_way.retain(|&name| self.peer.owes(name));
-        while self.under_way.len() < MOST_PIECES_UNDER_WAY
-            && let Some(name) = self.waiting.pop_first()
-        {
-            self.peer.note_change(name);
-            self.under_way.push(name);
-        }
-    }
 }
 
 /// Whether a file would be on one disk for long, while its copy crossed to this node.
 pub fn is_far<D>(cx: &mut Context<D>, node: NodeId, bytes: u32) -> bool {
-    bytes as usize > PIECE_BYTES
-        && node != cx.me
-        && rows::crossing(cx, node, bytes as usize) > LONGEST_CROSSINGS[1]
+    bytes as usize > PIECE_BYTES && node != cx.me && rows::crossing(cx, node, bytes as usize) > LONG_CROSSING
 }
 
 fn is_given(given: &BTreeMap<Original, u32>, item: Item) -> bool {
@@ -252,27 +259,46 @@ pub struct View<'a, D> {
     pub file: &'a mut Option<(Item, Bytes)>,
 }
 
+impl<D: Disk> View<'_, D> {
+    fn message(&mut self, tag: Tag) -> Option<Record> {
+        self.custody.exposed(tag)?;
+        let record = self.custody.record_now(self.now, tag.key())?;
+        let stands_alone = record.sender.is_none() && self.custody.rank(tag.key()) == Rank::Second;
+        Some(Record { stands_alone, ..record })
+    }
+
+    /// A message is read for it, so its holder may count on the record being sound.
+    fn label(&mut self, original: Original) -> Option<Bytes> {
+        let Original::Message(tag) = original else { return self.record(original).map(|_| Bytes::new()) };
+        let mut record = self.message(tag)?;
+        let id = record.bundle.envelope.id();
+        record.bundle.envelope.sealed.clear();
+        Some(post::encode(&Label { id, header: record.encode().into() }))
+    }
+
+    fn record(&mut self, original: Original) -> Option<Bytes> {
+        match original {
+            Original::Roster(id) => Some(self.apps.deposits.record(id)?.into()),
+            Original::Call(edition) => self.custody.store_mut().get(self.apps.desks.record(edition)?.0).ok(),
+            Original::Message(tag) => Some(self.message(tag)?.encode().into()),
+        }
+    }
+}
+
 impl<D: Disk> Table<Name> for View<'_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
-        let names = self.given.iter().flat_map(|(original, &bytes)| original.item(bytes).names());
-        names.map(|name| (name, self.run.print())).collect()
+        self.given.iter().map(|(original, &bytes)| (original.item(bytes).label(), self.run.print())).collect()
     }
 
     fn value(&mut self, (item, piece): Name) -> Option<Bytes> {
         let original = Original::of(item).filter(|_| is_given(self.given, item))?;
+        if piece == item.pieces() {
+            return self.label(original);
+        }
         self.file.take_if(|(last, _)| item.is_file() && (*last != item || piece == 0));
-        let record = match (original, &self.file) {
-            (_, Some((last, record))) if *last == item => record.clone(),
-            (Original::Roster(id), _) => self.apps.deposits.record(id)?.into(),
-            (Original::Call(edition), _) => {
-                self.custody.store_mut().get(self.apps.desks.record(edition)?.0).ok()?
-            }
-            (Original::Message(tag), _) => {
-                self.custody.exposed(tag)?;
-                let record = self.custody.record_now(self.now, tag.key())?;
-                let stands_alone = record.sender.is_none() && self.custody.rank(tag.key()) == Rank::Second;
-                Record { stands_alone, ..record }.encode().into()
-            }
+        let record = match &self.file {
+            Some((last, record)) if *last == item => record.clone(),
+            _ => self.record(original)?,
         };
         if item.is_file() {
             *self.file = Some((item, record.clone()));

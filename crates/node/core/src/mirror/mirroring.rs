@@ -11,6 +11,7 @@ use harbor_routing::Journey;
 use harbor_store::{Disk, Mark};
 use harbor_sync::{Message, Turn};
 
+use super::duplicates;
 use super::holders::{Holder, Original, SHUNNING, View, is_far};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
@@ -75,6 +76,7 @@ impl Mirroring {
         letters.into_iter().for_each(|(node, letter)| self.hear(cx, apps, node, letter));
         self.take_changes(cx, apps);
         self.review_releases(cx);
+        duplicates::drive(cx, |tag| self.is_awaited(tag));
         self.write(cx, apps);
     }
 
@@ -295,13 +297,24 @@ impl Mirroring {
         let view = View { now, run, given: &holder.given, custody: cx.custody, apps, file: &mut self.file };
         let heard = holder.peer.handle(now, letter.message, &view);
         letter.refused.iter().for_each(|&item| holder.note_refusal(now, item));
+        letter.has.iter().for_each(|&(item, pieces)| holder.note_progress(item, pieces));
 
         let (mut is_stored, mut mark) = (true, Mark::default());
         for (name, row) in heard.rows {
             match (name.0, row) {
-                (_, None) => holder.give_again(name, turn(cx, Original::of(name.0), node)),
+                (_, None) => holder.give_again(name.0, turn(cx, Original::of(name.0), node)),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
                 (Item::Call { .. }, _) if node != cx.me => {}
+                // The holder is about to hand a file back. If that is here, its copy may as well stay.
+                (item, Some(_)) if name.1 == item.pieces() => {
+                    if let Some(original) = Original::of(item)
+                        && let Some(bytes) = original.bytes(cx.custody, apps)
+                        && original.item(bytes) == item
+                        && (node != cx.me || holder.is_given(item))
+                    {
+                        holder.give(original, original.rank(cx.custody), bytes, Turn::Late);
+                    }
+                }
                 (_, Some(row)) => {
                     is_stored &= holder.returns.take(cx, apps, name, row);
                     is_stored &= !cx.custody.store_stats().failing;
@@ -314,8 +327,8 @@ impl Mirroring {
         for original in heard.confirmed.iter().filter_map(|name| Original::of(name.0)) {
             holder.unheard.remove(&original);
         }
-        let confirmed = heard.confirmed.into_iter().filter(|&(item, _)| holder.is_given(item));
-        let safe = confirmed.filter_map(|(item, _)| Original::of(item)).filter(|&it| !holder.owes(it));
+        let whole = heard.confirmed.into_iter().filter(|&(item, _)| holder.note_confirmed(item));
+        let safe = whole.filter_map(|(item, _)| Original::of(item));
         // A node that is cut off may outlive this machine, which the second folder would not.
         for original in Vec::from_iter(safe.filter(|_| node != cx.me && self.sound.contains(&node))) {
             let others = self.holders.iter_mut().filter(|(other, _)| **other != node);
@@ -332,7 +345,6 @@ impl Mirroring {
         let mut letters = Vec::new();
         for (&node, holder) in &mut self.holders {
             if holder.is_reached {
-                holder.feed_files();
                 let (given, file) = (&holder.given, &mut self.file);
                 let mut view = View { now, run, given, custody: cx.custody, apps, file };
                 letters

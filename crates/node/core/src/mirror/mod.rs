@@ -8,9 +8,11 @@
 //! | `queued` | Mail that waits for the radio |
 //! | `copies` | The holder's side: inert records, what it answers, and what is `lingering` on a disk that fails |
 //! | `guardian` | A node as a holder, which sends the copies on when their ward has gone |
+//! | `duplicates` | Files that were sent on for a ward which still has them |
 //! | `folder` | A second folder as a holder, for a node with no mirror |
 
 mod copies;
+mod duplicates;
 mod folder;
 mod guardian;
 mod holders;
@@ -22,6 +24,7 @@ mod rows;
 pub mod ties;
 
 pub use copies::{Copies, mirrored_bundles};
+pub use duplicates::Duplicates;
 pub use folder::SecondFolder;
 pub use guardian::Guardian;
 pub use mirroring::Mirroring;

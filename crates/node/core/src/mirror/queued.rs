@@ -5,6 +5,7 @@ use std::time::Duration;
 use harbor_routing::Step;
 use harbor_store::{Disk, Key};
 
+use super::duplicates;
 use crate::context::Context;
 use crate::custody::Entry;
 
@@ -25,6 +26,9 @@ pub fn before_queue<D: Disk>(
     entry: &Entry,
     step: Step,
 ) -> Result<(), Duration> {
+    if duplicates::asks_first(cx, key, entry, step) {
+        return Err(LINKS_WAIT);
+    }
     if step.metered_hops == 0 && !step.has_window || !may_link(cx) {
         return Ok(());
     }

@@ -1,13 +1,14 @@
 //! The table that a ward and a holder keep alike, and their letters.
 //!
-//! A row is a piece of a record as the ward's store has it. Its print is the ward's run, so each run sends every row again.
+//! A row is a piece of a record as the ward's store has it. A file also has a short row, its *label*, which stands for all of its
+//! pieces. A text is its own label. Only labels are compared, and their print is the ward's run, so each run sends them again.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Lane;
+use harbor_bundle::{BundleId, Lane};
 use harbor_region::NodeId;
-use harbor_sync::{Message, Pace, Peer};
+use harbor_sync::{Message, Pace, Peer, Turn};
 use serde::{Deserialize, Serialize};
 
 use super::ties::Run;
@@ -40,7 +41,7 @@ pub enum Item {
     },
 }
 
-/// An item, and which piece of it.
+/// An item, and which piece of it. A file's label follows the last.
 pub type Name = (Item, u16);
 
 impl Item {
@@ -55,9 +56,22 @@ impl Item {
         self.pieces() > 1
     }
 
+    pub fn label(self) -> Name {
+        (self, if self.is_file() { self.pieces() } else { 0 })
+    }
+
+    /// Of its pieces.
     pub fn names(self) -> impl Iterator<Item = Name> {
         (0..self.pieces()).map(move |piece| (self, piece))
     }
+}
+
+/// What a ward says in the label of a message that is a file. A holder that has the sealed bytes needs no more for a copy.
+#[derive(Serialize, Deserialize)]
+pub struct Label {
+    pub id: BundleId,
+    /// What its record has ahead of those.
+    pub header: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +85,8 @@ pub struct ToWard {
     pub message: Message<Name>,
     /// What the holder had no room for, of the batch that this acknowledges.
     pub refused: Vec<Item>,
+    /// For each file whose label was in that batch, how many of its first pieces the holder has.
+    pub has: Vec<(Item, u16)>,
     /// It answers for an emergency.
     #[serde(skip)]
     pub is_urgent: bool,
@@ -108,9 +124,18 @@ pub fn crossing<D>(cx: &mut Context<D>, node: NodeId, bytes: usize) -> Duration 
     cx.routes.estimate(cx.now, node, Lane::Bulk, bytes as u32).unwrap_or(Pace::LINK.longest_wait)
 }
 
+pub fn peer(run: u64, pace: Pace) -> Peer<Name> {
+    Peer::new(run, pace).with_bulk(|name: &Name| name.0.is_file())
+}
+
+/// Has an item's label sent. A file's goes behind all texts, and ahead of all pieces.
+pub fn send_label(peer: &mut Peer<Name>, item: Item, turn: Turn) {
+    peer.note_change_in(if item.is_file() { Turn::Late } else { turn }, item.label());
+}
+
 /// One side of a sync with a node that has just come within reach. Whichever side has any rows asks to compare.
 pub fn new_peer<D>(cx: &mut Context<D>, node: NodeId, compares: bool) -> Peer<Name> {
-    let mut peer = Peer::new(cx.ties.draw(), crate::post::pace(cx, node));
+    let mut peer = peer(cx.ties.draw(), crate::post::pace(cx, node));
     if compares {
         peer.meet();
     }

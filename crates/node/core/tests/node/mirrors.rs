@@ -1,6 +1,7 @@
 //! A saved message outlives the loss of one disk.
 
 mod accounts;
+mod files;
 mod second_copies;
 
 use harbor_bundle::app::{ToApp, ToNode};

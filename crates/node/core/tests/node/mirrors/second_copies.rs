@@ -13,7 +13,7 @@ fn neighbours(rig: &mut Rig) -> (usize, usize) {
     (ann, bob)
 }
 
-fn leave_file(rig: &mut Rig, bytes: usize) -> (usize, Envelope) {
+pub fn leave_file(rig: &mut Rig, bytes: usize) -> (usize, Envelope) {
     let (ann, bob) = neighbours(rig);
     let file = rig.seal(ann, bob, Kind::Bulk, bytes);
     rig.submit(ann, &file, None, false);
@@ -23,7 +23,7 @@ fn leave_file(rig: &mut Rig, bytes: usize) -> (usize, Envelope) {
     (bob, file)
 }
 
-fn is_shown(rig: &mut Rig, bob: usize, node: usize, mail: &Envelope) -> bool {
+pub fn is_shown(rig: &mut Rig, bob: usize, node: usize, mail: &Envelope) -> bool {
     rig.apps[bob].heard.clear();
     rig.attach(bob, node);
     rig.run_s(30);
@@ -220,8 +220,7 @@ fn known_issue_the_only_mirror_sends_on_a_video_that_takes_half_of_its_store() {
 }
 
 #[test]
-#[should_panic(expected = "the photo has no copy")]
-fn known_issue_a_photo_gets_a_copy_across_a_slow_link() {
+fn a_photo_gets_a_copy_across_a_slow_link() {
     let [quick, slow] = [256_000, 19_200].map(|rate_bps| {
         let link = format!("carrier = 'satellite'\nrate_bps = {rate_bps}\ndelay_ms = 300");
         let mut rig = Rig::new(region(&[64; 2], &[(0, 1, &link)]));
