@@ -9,4 +9,12 @@
 - **Cause (read):** `post::pace` allows two messages under way on a slow link, and `Holder::feed_files` (`node/core/src/mirror/holders.rs`) fills both with pieces of 16 KiB. News now has a quarter of a link that carries a file, so a piece takes 8 s, though `Holder::has_room` admitted the video as a piece would take 2 s. School gained nothing for over 14 s at a time, which suggests that pieces also time out and are repeated. `emergency_copy_behind_video_pieces` looks related.
 - **Repeats:** 2 of 2. The control passes. **0.5.0 passes: a regression.**
 
-**It is open,** and no fix has been tried. Its script, `text_copy_behind_video_copy`, is expected to fail.
+**Fix.** The sync now knows rows of *bulk* (`common/sync`). They go behind all others, have a window of two messages that no other row needs, and are cut into slices on a slow way. So a text's copy waits behind a quarter of a second of the link, where it waited behind 32 KiB. Files that are handed back go in the same way, as they held up the mirror's answers.
+
+That also ended the rule that kept files' copies off links under 44 kbit/s, which existed only because a piece would have held up an emergency's copy.
+
+**Not chosen.** Smaller pieces on slow links. A piece is a record on the mirror's disk, so a file that began on a quick link would have kept its large pieces on the slow backup.
+
+**Cost.** Letters between a ward and its mirror have a new form, so the two need the same release. A slice of 512 B has about a fifth more in headers. A slow link that was idle now carries files' copies.
+
+**Tests.** `a_texts_copy_passes_a_videos_on_a_busy_slow_link` in `crates/lab/faults`, `a_photo_gets_a_copy_across_a_slow_link` in `crates/node/core`, and the script of this name.

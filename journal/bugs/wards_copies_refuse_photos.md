@@ -9,4 +9,10 @@
 - **Cause (read):** `rows::share_bytes` (`node/core/src/mirror/rows.rs`) now lets second copies fill 63%, which is past bulk's limit of 55%. `Guardian::drive` counts them as mail once the ward is unsound. Such copies must not give way, so the choice is a lower cap for files or a narrower promise.
 - **Repeats:** 2 of 2. The control passes. **0.5.0 passes: a regression**, though it had copied only one of the videos.
 
-**It is open,** and no fix has been tried. Its script, `wards_copies_refuse_photos`, is expected to fail.
+**Fix.** What a node holds for a silent ward, as copies or once it has taken them over, is *inherited* (`custody/inherited.rs`). Up to 20% of the store of that is not counted against bulk, and 10% against other mail. So its own residents have at least 12% of the store for files, and 18% if the copies are files. A flag in the record keeps that through a restart.
+
+**Not chosen.** A lower cap for files' copies would have left saved videos on one disk beside a mirror with room.
+
+**Cost.** The disk is no larger. In a store that such mail has filled, texts stop at 85%, so receipts and emergencies have about 6% of it to themselves, where they had 16%.
+
+**Tests.** `a_lost_gateways_videos_leave_its_mirror_room_for_its_own_residents` in `crates/node/core`, and the script of this name.
