@@ -24,7 +24,7 @@ pub(crate) struct Spells(Vec<(Part, Range<Duration>)>);
 
 impl Spells {
     pub fn of(region: &Region, steps: &[Step]) -> Self {
-        let (mut open, mut spells) = (BTreeMap::new(), Vec::new());
+        let (mut open, mut sync_times, mut spells) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for Step { at, action } in steps {
             let nodes = |nodes: &[NodeId], trouble, begins| {
                 Vec::from_iter(nodes.iter().map(|&node| (Part::Node(node), trouble, begins)))
@@ -47,6 +47,17 @@ impl Spells {
                 }
                 _ => Vec::new(),
             };
+            if let Action::Disk { nodes, state } = action {
+                for &node in nodes {
+                    // A slow sync that has begun takes its time.
+                    spells.extend(sync_times.remove(&node).map(|time| (Part::Node(node), *at..*at + time)));
+                    sync_times.extend(if let DiskState::Slow(time) = *state {
+                        Some((node, time))
+                    } else {
+                        None
+                    });
+                }
+            }
             for (part, trouble, begins) in changes {
                 if begins {
                     open.entry((part, trouble)).or_insert(*at);

@@ -1,6 +1,8 @@
 //! Which of several borders mail takes.
 
 use harbor_bundle::Class;
+use harbor_region::{LinkId, NodeId};
+use harbor_scenario::{Action, Paths, StartDisk};
 
 use crate::story::{ANN, BOB, FIBER, Story, WIFI};
 use crate::stranded::play_open;
@@ -33,6 +35,11 @@ fn two_radio_nodes_pass_no_receipt_to_and_fro() {
     play_open("215001847");
 }
 
+#[test]
+fn trial_215000460_settles_within_a_day() {
+    play_open("215000460");
+}
+
 /// Ann writes to Bob once the first link is cut.
 fn passes(counties: &str, homes: [u16; 2], links: &[(u16, u16, &str)]) {
     let mut story = Story::of_counties(counties, homes, links, &[]);
@@ -60,4 +67,15 @@ fn mail_passes_a_county_that_is_cut_in_two_by_the_part_that_borders_its_target()
 #[test]
 fn mail_passes_both_parts_of_a_county_on_its_way_to_one_that_neither_borders() {
     passes("aabcd", [0, 4], &[(0, 1, WIFI), (0, 2, FIBER), (2, 1, WIFI), (1, 3, WIFI), (3, 4, WIFI)]);
+}
+
+#[test]
+fn a_spare_goes_round_again_if_the_far_border_was_down() {
+    let mut story = Story::of_counties("aab", [0, 1], &[(0, 1, FIBER), (0, 2, WIFI), (2, 1, WIFI)], &[]);
+    [0, 2].into_iter().for_each(|link| story.sever(link));
+    story.send(200, [ANN, BOB], 60);
+    story.at(210, Action::Kill(vec![NodeId(2)]));
+    story.at(220, Action::Start { nodes: vec![NodeId(2)], disk: StartDisk::Empty });
+    story.at(400, Action::Restore(Paths { links: vec![LinkId(2)], channels: Vec::new() }));
+    story.settles_by(3600);
 }

@@ -1,6 +1,6 @@
 //! Trials that still fail. They are saved in `tests/late`, and each has a line in the README.
 
-use crate::stranded::play_open;
+use crate::stranded::{pass_of, play_open};
 
 #[test]
 #[should_panic(expected = "only late")]
@@ -8,14 +8,10 @@ fn known_issue_a_text_arrives_within_a_calm_day() {
     play_open("99001985");
 }
 
+/// Its backlog has gone after four hours. The repairs of what the faults destroyed take 15 to 26, as the dice fall.
 #[test]
 #[should_panic(expected = "only late")]
-fn known_issue_trial_214004122_settles_within_a_day() {
-    play_open("214004122");
-}
-
-#[test]
-#[should_panic(expected = "only late")]
-fn known_issue_trial_215000460_settles_within_a_day() {
-    play_open("215000460");
+fn known_issue_trial_214004122_settles_soon_after_its_backlog() {
+    let settled = pass_of("214004122").settled;
+    assert!(settled.as_secs() < 8 * 3600, "only late: all settled after {settled:?}");
 }

@@ -29,8 +29,12 @@ fn a_text_that_needs_many_allowances_is_sent_once() {
 }
 
 pub fn play_open(trial: &str) {
+    pass_of(trial);
+}
+
+pub fn pass_of(trial: &str) -> Pass {
     let verdict = Script::load(&folder().with_file_name("late").join(trial)).expect("a saved trial").play();
-    verdict.unwrap_or_else(|failure| panic!("{failure}"));
+    verdict.unwrap_or_else(|failure| panic!("{failure}"))
 }
 
 #[test]

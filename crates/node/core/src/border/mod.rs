@@ -4,11 +4,12 @@
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
 //! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Mail that waits for
 //! `windows` also tries the ways that are open. Repairs `bypass` the counties that may have dropped them, and rolls' `repeats` are thinned.
-//! Senders are told of `impasses`.
+//! Senders are told of `impasses`, and their spares make further `rounds`.
 
 mod bypass;
 mod impasses;
 mod repeats;
+mod rounds;
 mod shares;
 mod surplus;
 mod ways;
@@ -27,6 +28,7 @@ use crate::whereabouts;
 pub use bypass::{Doubts, bypass, way_round_by_lot};
 pub use impasses::{Impasse, Impasses, outlook_past_borders};
 pub use repeats::Repeats;
+pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};
 pub use surplus::Surplus;
 pub use ways::{Ways, by_way_of_home, send_spare_abroad, try_other_parts, turn_to_heir};

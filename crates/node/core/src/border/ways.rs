@@ -15,7 +15,7 @@ use super::windows::Windows;
 use crate::context::Context;
 use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage};
 use crate::transit::journey;
-use crate::whereabouts::crosses_borders;
+use crate::whereabouts::{crosses_borders, detours};
 
 /// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
 const SPARE_CROSSINGS: usize = 16;
@@ -197,6 +197,18 @@ pub fn try_other_parts<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry
             entry.marks = entry.marks.with_detoured(true);
             cx.custody.index.update(key, |held| held.marks = held.marks.with_detoured(true));
         }
+    }
+}
+
+/// Every spare that a message may need while its home has no route.
+pub(super) fn send_round_again<D: Disk>(cx: &mut Context<D>, key: Key, entry: Entry) {
+    let home = entry.to.home;
+    if !cx.routes.has_route(cx.now, home) {
+        let (course, marks) = (Course::to(home, Stage::Open), entry.marks.with_detoured(false));
+        let entry = &mut Entry { course, marks, trail: Trail::NONE, ..entry };
+        try_other_parts(cx, key, entry, home);
+        send_round(cx, key, entry, home);
+        detours::follow_round(cx, key, entry);
     }
 }
 

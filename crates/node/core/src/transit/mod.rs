@@ -31,7 +31,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
-use crate::border::{Doubts, Repeats, Shares, Surplus, Ways};
+use crate::border::{Doubts, Repeats, Rounds, Shares, Surplus, Ways};
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
@@ -80,6 +80,7 @@ pub struct Transit {
     hurry: Hurry,
     unmarked: Unmarked,
     ways: Ways,
+    rounds: Rounds,
     shares: Shares,
     surplus: Surplus,
     doubts: Doubts,
@@ -98,8 +99,8 @@ impl Transit {
                 radios.filter_map(|(carrier, segment)| new.hop(me, carrier, Contact { segment, peer }));
             hops.min_by_key(|hop| new.segment(hop.from).name != old.segment(port).name)
         };
-        let Self { shadows, manifests, unmarked, .. } = std::mem::take(self);
-        self.unmarked = unmarked;
+        let Self { shadows, manifests, unmarked, rounds, .. } = std::mem::take(self);
+        (self.unmarked, self.rounds) = (unmarked, rounds);
         (self.shadows, self.manifests) = (shadows.renumbered(old, find), manifests.renumbered(find));
     }
 
@@ -121,6 +122,7 @@ impl Transit {
             }
         }
         self.surplus.review(cx, &mut self.in_flight);
+        self.rounds.review(cx);
         self.manifests.review(cx);
         self.hurry.review(cx, &self.manifests);
         for hop in self.shadows.review(cx).into_iter().chain(std::iter::from_fn(|| cx.routes.poll_probe())) {
@@ -154,7 +156,7 @@ impl Transit {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        [self.shadows.deadline(), self.manifests.deadline(), self.hurry.deadline()]
+        [self.shadows.deadline(), self.manifests.deadline(), self.hurry.deadline(), self.rounds.next_review]
             .into_iter()
             .flatten()
             .min()

@@ -11,7 +11,7 @@ use harbor_region::NodeId;
 use harbor_store::Disk;
 
 use crate::context::Context;
-use crate::custody::{Course, Entry, Stage};
+use crate::custody::{Course, Entry, Role, Stage};
 
 /// Those who share a mailbox have a file in turns of this length, if their keeper can't hold it.
 const CLAIMANTS_TURN: Duration = Duration::from_secs(600);
@@ -28,6 +28,10 @@ pub fn address_new<D>(cx: &Context<D>, to: Mailbox, seen_at: Option<NodeId>) -> 
 /// The course of a bundle that is about to be routed. A node that is cut off from a home and all its
 /// heirs is the keeper itself, for those whom it can reach.
 pub fn address<D: Disk>(cx: &mut Context<D>, entry: &Entry) -> Course {
+    // A receipt that its app has made again tries the home again, and so any way round to that.
+    if (entry.role, entry.course) == (Role::OwnReceipt, Course::to(cx.me, Stage::Open)) {
+        return Course::to(entry.to.home, Stage::Open);
+    }
     let stands_in = !cx.routes.reaches(entry.course.target)
         && cx.directory.claimants(entry.to).any(|claimant| cx.routes.reaches(claimant.at))
         && !cx.routes.has_route(cx.now, entry.course.target)
