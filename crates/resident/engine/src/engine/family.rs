@@ -9,12 +9,22 @@ use super::Engine;
 use super::sending::pack;
 use crate::api::{Content, Item, Label, Message, PAGE_ROWS, Party, Problem, Relative, State};
 use crate::party;
-use crate::store::Known;
+use crate::store::{Known, Tidings};
 
 /// An older word may be from before the storm.
 const SILENCE: Duration = Duration::from_secs(6 * 3600);
 /// Asking again sooner would only take the air that the answers need.
 const ASKING_PAUSE: Duration = Duration::from_secs(3600);
+
+/// What goes with the first check-in to a restored reader, who may have lost a need or the end of one.
+#[derive(Default)]
+struct Restatement {
+    ends_needs: bool,
+    /// These are then said again.
+    needs: Vec<Message>,
+    /// After that, the reader has all that stands.
+    is_whole: bool,
+}
 
 impl Engine {
     pub(super) fn set_family(&mut self, contact: &str, is_family: bool) -> Result<(), Problem> {
@@ -80,39 +90,16 @@ impl Engine {
         }))
     }
 
-    /// A restored reader may have lost a need, or the end of one. So the first check-in after that ends them all, and
-    /// those that stand are said again. An app that was itself restored may have forgotten one, and ends none.
+    /// A check-in and the restatement that goes with it share a commit, so no need is ended without its repeat.
     pub(super) fn check_in(
         &mut self,
         (contact, to): (&str, &Known),
         label: Label,
         (item, words): (&Item, &str),
     ) -> Result<(), Problem> {
-        let (mut all, mut is_whole) = (Vec::new(), false);
-        let mut ends_needs = false;
-        if let Some(lost_up_to) = self.store.restored_after(&to.card.key)? {
-            let (store, tidings) = (&self.store, self.store.tidings(&to.card.key)?);
-            is_whole = tidings.delivered.check_in <= Some(lost_up_to);
-            if is_whole && !item.ends_needs() && tidings.under_way.end_of_needs <= Some(lost_up_to) {
-                let ids = tidings.under_way.end_of_needs.into_iter().chain(tidings.written.needs);
-                let mut lines =
-                    ids.filter_map(|id| store.tiding(id).transpose()).collect::<Result<Vec<_>, _>>()?;
-                let restored_at_ms = store.own_restore_ms()?;
-                let is_of_this_life = |line: &Message| Some(line.at_ms) > restored_at_ms;
-                let is_end = |line: &Message| Some(line.id) == tidings.under_way.end_of_needs;
-                let knows_all =
-                    restored_at_ms.is_none() || lines.iter().any(|it| is_end(it) && is_of_this_life(it));
-                (ends_needs, is_whole) = (knows_all && !lines.is_empty(), knows_all || lines.is_empty());
-                let is_repeated = !knows_all && tidings.under_way.check_in > Some(lost_up_to);
-                lines.dedup_by_key(|line| line.id);
-                lines.retain(|line| match line.state {
-                    State::Delivered => is_of_this_life(line) && !is_repeated,
-                    State::Cancelled | State::Replaced => false,
-                    _ => knows_all,
-                });
-                all.extend(lines.into_iter().filter_map(repeat_of_need));
-            }
-        }
+        let Restatement { ends_needs, needs, is_whole } =
+            if item.ends_needs() { Restatement::default() } else { self.restatement_for(to)? };
+        let mut all = Vec::from_iter(needs.into_iter().filter_map(repeat_of_need));
         all.push((label, item.clone(), words.to_owned()));
         if let (_, Item::CheckIn { replaces_need, .. }, _) = &mut all[0] {
             *replaces_need |= ends_needs;
@@ -120,6 +107,28 @@ impl Engine {
         all.into_iter().try_for_each(|(its_label, item, words)| {
             self.write(contact, to, its_label, &Content::Item { item, words }, is_whole && its_label == label)
         })
+    }
+
+    fn restatement_for(&self, to: &Known) -> Result<Restatement, Problem> {
+        let (store, key) = (&self.store, &to.card.key);
+        let lost_up_to @ Some(_) = store.restored_after(key)? else { return Ok(Restatement::default()) };
+        let Tidings { written, under_way, delivered, .. } = store.tidings(key)?;
+        if delivered.check_in > lost_up_to || under_way.end_of_needs > lost_up_to {
+            return Ok(Restatement { is_whole: delivered.check_in <= lost_up_to, ..Restatement::default() });
+        }
+        let end = under_way.end_of_needs.map_or(Ok(None), |id| store.tiding(id))?;
+        let mut needs: Vec<Message> =
+            written.needs.iter().filter_map(|&id| store.tiding(id).transpose()).collect::<Result<_, _>>()?;
+        let (has_had_needs, restored_ms) = (end.is_some() || !needs.is_empty(), store.own_restore_ms()?);
+        if restored_ms.is_none() || end.map(|it| it.at_ms) > restored_ms {
+            needs.retain(|it| !matches!(it.state, State::Cancelled | State::Replaced));
+            return Ok(Restatement { ends_needs: has_had_needs, needs, is_whole: true });
+        }
+        // Our own restore may have undone a need, or the end of one that the backup has.
+        needs.retain(|it| {
+            it.state == State::Delivered && Some(it.at_ms) > restored_ms && under_way.check_in <= lost_up_to
+        });
+        Ok(Restatement { ends_needs: false, needs, is_whole: !has_had_needs })
     }
 
     /// Those that it replaced go again, unless she has erased them.

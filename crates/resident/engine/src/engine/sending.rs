@@ -31,6 +31,8 @@ impl Engine {
                 }
                 Party::Person | Party::Unidentified => self.write(contact, &known, label, content, false)?,
             }
+            let now = self.now;
+            self.resident()?.0.drive(now)?;
         }
         Ok(self.store.message_labelled(label)?)
     }
@@ -64,7 +66,7 @@ impl Engine {
         if known.is_walk_up {
             client.hear_of_walk_up(&to.key, true)?;
         }
-        Ok(client.drive(now)?)
+        Ok(())
     }
 
     /// Any message may be the first to arrive, so each has the resident's name until one of them is confirmed.

@@ -40,6 +40,7 @@ use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+pub use tidings::Tidings;
 
 use crate::api::{Cause, Problem};
 
