@@ -8,7 +8,7 @@ import time
 from apps import app, lines, page, send
 from nodes import start_node
 from proxies import Wifi
-from reports_rig import know, one_gateway, texts
+from reports_rig import know, one_gateway, press, texts
 from rig import CONTROL, finish, stop, until
 
 HELP = "I am trapped in the car"
@@ -31,7 +31,8 @@ def is_attached(who):
 
 
 assert until(lambda: is_attached("ben"), 60)
-assert send("ana", "street", "I am leaving now", "waiting") and send("ana", "ben", "On my way", "waiting")
+assert send("ana", "street", "I am leaving now", "waiting")
+assert "answer" in press("ana", "send", contact="ben", label=7731, content={"text": "On my way"})
 assert send("ana", "ben", HELP, "waiting", 20, "--emergency")
 spells = 0
 while spells < 3 and HELP not in texts("ben", "ana"):

@@ -9,23 +9,25 @@ from nodes import start_node
 from reports_rig import know, one_gateway
 from rig import CONTROL, finish, stop, until
 
+FIRST_STATE = "saved" if CONTROL else "waiting"
 quay, cards = one_gateway("ana", "ben")
 know("ana", cards, "ben"), know("ben", cards, "ana")
 if not CONTROL:
     stop(quay)
-page("ben", 1)
 
 
 def check_in(state, *args):
     return lines("ben", "check-in", "--to", "ana", "--until", state, "--timeout-s", 90, *args)[-1]
 
 
-check_in("waiting", "--supplies", "--replace-need", "water")
-mistake = check_in("waiting", "--replace-need")
+check_in(FIRST_STATE, "--supplies", "--replace-need", "water")
+mistake = check_in(FIRST_STATE, "--replace-need")
 if not CONTROL:
     start_node("quay", 0, 60)
+page("ben", 1)
 assert check_in("saved", "--supplies", "insulin")["state"] == "saved"
 app("ben", "cancel", mistake["id"])
+assert until(lambda: all(it["state"] != "waiting" for it in lines("ben", "list", "ana")), 60)
 page("ana", 0)
 assert until(lambda: all(it["state"] not in ("waiting", "saved") for it in lines("ben", "list", "ana")), 60)
 hers = [it["text"] for it in relative("ana", "ben")["needs"]]

@@ -86,8 +86,7 @@ impl<S: Storage> Client<S> {
         };
         // A refusal lets a person choose again, and no person wrote this. It waits for room as any sealed message does.
         if matches!(refusal, Refusal::Quota { .. })
-            && id >= MessageId::FIRST_OF_GROUPS
-            && let Some(InGroup::Upkeep(_)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
+            && let Some(InGroup::Upkeep(_)) = self.in_group(serial)?
         {
             return self.handle_admitted(now, serial);
         }

@@ -258,3 +258,25 @@ fn a_file_that_is_coming_down_holds_up_no_post_and_no_emergency_behind_one() {
     street.run_s(1);
     assert_eq!(street.has_read(BEN).len(), 3);
 }
+
+#[test]
+fn an_emergency_stands_below_an_earlier_text_whatever_the_label_of_that() {
+    let (mut street, key) = family();
+    street.leave(ANA);
+    street.say(ANA, &key, "Leaving");
+    let send =
+        Command::Send { contact: "Ben".into(), label: Label(-7), content: Content::Text("On my way".into()) };
+    street.ask::<Message>(ANA, send).unwrap();
+    street.stop(ANA);
+    street.open(ANA);
+    street.try_send(ANA, "Ben", Content::Emergency("Trapped".into())).unwrap();
+    street.try_send(CAI, &key, Content::File { name: "video".into(), bytes: Base64(vec![7; 99]) }).unwrap();
+    street.apps[ANA].misses_next = true;
+    street.start(ANA);
+    street.run_s(1);
+    let ana = street.key_of(ANA);
+    assert_eq!(
+        Vec::from_iter(street.lines_with(BEN, &ana).into_iter().filter_map(|it| it.text)),
+        ["On my way", "Trapped"]
+    );
+}

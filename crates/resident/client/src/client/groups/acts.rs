@@ -122,13 +122,12 @@ impl<S: Storage> Client<S> {
                     Vec::from_iter(self.outbox.drafts_for(draft.handle).filter(|&it| it <= serial));
                 if draft.class == Class::Emergency {
                     // It passes posts, but must not get its number before an earlier text of its own conversation.
-                    let is_text = |&it: &u64| {
-                        self.outbox.get(it).is_some_and(|it| {
-                            it.class != Class::Emergency && it.id < MessageId::FIRST_OF_GROUPS
-                        })
-                    };
-                    let last_text = serials.iter().copied().filter(is_text).max();
-                    serials.retain(|&it| Some(it) <= last_text);
+                    while let Some(&last) = serials.last()
+                        && (self.outbox.get(last).is_some_and(|it| it.class == Class::Emergency)
+                            || self.in_group(last)?.is_some())
+                    {
+                        serials.pop();
+                    }
                 }
                 serials
             }
@@ -138,13 +137,16 @@ impl<S: Storage> Client<S> {
         serials.into_iter().try_fold(false, |has, serial| Ok(has || self.posted_to(serial)?.is_some()))
     }
 
-    fn posted_to(&self, serial: u64) -> Result<Option<GroupId>, Error> {
-        if self.outbox.get(serial).is_some_and(|it| it.id >= MessageId::FIRST_OF_GROUPS)
-            && let Some(InGroup::Post(group)) = self.records.get::<Body>(Table::Body, serial)?.in_group()
-        {
-            return Ok(Some(group));
+    /// The resident's own labels may be of any size, so a label can only rule a group out.
+    pub(in crate::client) fn in_group(&self, serial: u64) -> Result<Option<InGroup>, Error> {
+        if self.outbox.get(serial).is_none_or(|it| it.id < MessageId::FIRST_OF_GROUPS) {
+            return Ok(None);
         }
-        Ok(None)
+        Ok(self.records.get::<Body>(Table::Body, serial)?.in_group())
+    }
+
+    fn posted_to(&self, serial: u64) -> Result<Option<GroupId>, Error> {
+        Ok(if let Some(InGroup::Post(group)) = self.in_group(serial)? { Some(group) } else { None })
     }
 
     /// No word of hers counts once she has left, and the word that she has may overtake the others. So it repeats them.
