@@ -15,7 +15,7 @@ use super::receive::{Incoming, Stop};
 use crate::log::Owed;
 use crate::seal::{Binding, Key};
 use crate::state::{Conversation, Hold};
-use crate::wire::{Extras, Form, Header, Run};
+use crate::wire::{Cancelled, Extras, Form, Header, Run};
 use crate::{Discard, Error, Event, Purpose, Storage};
 
 /// A message that came this fast met no queue, so its receipt needn't ask about the way back.
@@ -261,14 +261,13 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);
         }
+        let had_too_many = conversation.sending.cancelled.len() > Cancelled::MOST;
         conversation.sending.note_confirmed(run.last);
         // A message names only a few runs, so the rest may need one more.
-        if conversation
-            .sending
-            .cancelled
-            .first()
-            .is_some_and(|(run, told_in)| run.is_replaced && told_in.is_none())
-        {
+        let is_untold = |(it, told_in): &(Cancelled, Option<u32>)| {
+            told_in.is_none() && (it.is_replaced || had_too_many && it.last < run.last)
+        };
+        if conversation.sending.cancelled.first().is_some_and(is_untold) {
             self.groups.owed_blanks.insert(conversation.contact.card.key);
         }
         self.note_progress(now, conversation);

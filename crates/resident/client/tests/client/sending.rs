@@ -253,3 +253,16 @@ fn saved_files_go_up_again_only_if_the_node_lacks_them_and_behind_any_new_one() 
         }
     }
 }
+
+#[test]
+fn no_gap_stays_pending_after_more_cancellations_than_one_message_can_name() {
+    let mut world = World::friends();
+    let ids = Vec::from_iter((0..16).map(|_| world.send(A, B, "text")));
+    world.take_air();
+    for &id in ids.iter().step_by(2) {
+        world.apps[A].cancel(world.now, id).unwrap();
+    }
+    world.send(A, B, "last");
+    world.calm(5);
+    assert_eq!(world.screen(B, A), [&["-", "text"].repeat(8)[..], &["last"]].concat());
+}

@@ -43,7 +43,7 @@ pub struct Groups {
     replicas: BTreeMap<GroupId, Replica>,
     /// What blocked people have said since the last commit.
     overheard: Vec<(ResidentKey, Said)>,
-    /// Those who are owed a message only for what each one says of replaced check-ins.
+    /// Those who are owed a message only for what each one says of replaced and cancelled ones.
     pub owed_blanks: BTreeSet<ResidentKey>,
     is_device_full: bool,
 }
