@@ -123,6 +123,16 @@ impl Expiry {
         }
     }
 
+    /// For a gap that may stand for either's messages.
+    pub fn widened(self, other: Self) -> Self {
+        Self {
+            end: self.end.max(other.end),
+            due: if other.due.0.steady > self.due.0.steady { other.due } else { self.due },
+            soonest: self.soonest.max(other.soonest),
+            told: self.told,
+        }
+    }
+
     /// For a draft, against which only the time that the app runs counts. The device's clock may still call it overdue.
     pub fn renewed(self, now: &Readings, left: Duration) -> Self {
         let mut new = Self::new(now, TimeLeft::exactly(left)).with_told(self.told);

@@ -173,10 +173,23 @@ impl Log {
                 self.await_parent(index, line, top, &entry, &mut changes);
             }
         }
+        self.share_gap(&line, entry.expiry);
         self.note_even_gaps();
         self.straighten(entry, is_sure, &mut changes);
         self.fold();
         changes
+    }
+
+    /// A gap that leads to another life may be all that stands for this message's parent, and must then last as long.
+    fn share_gap(&mut self, child: &Line, expiry: Option<Expiry>) {
+        let number = child.first - 1;
+        let may_hold = |it: &Line| it.may_hold(number, child.parent());
+        let is_doubtful = |it: &Line| it.is_gap() && it.mark_at(number).is_none();
+        if !self.is_straight() && self.lines.iter().filter(|it| may_hold(it)).all(is_doubtful) {
+            for gap in self.lines.iter_mut().filter(|it| may_hold(it)) {
+                gap.what = What::Gap(gap.expiry().map(|old| expiry.map_or(old, |new| old.widened(new))));
+            }
+        }
     }
 
     /// A divider is shown only if it `is_sure` that there was a fork.
@@ -243,9 +256,14 @@ impl Log {
         let index = self.cut(gap, line.first..=line.last);
         let is_rest =
             |it: &&mut Line| it.is_gap() && it.last + 1 == line.first && (index > gap || it.mark.is_none());
+        let is_shared = self.lines[..index].last().is_some_and(|upper| {
+            self.lines
+                .iter()
+                .any(|it| it.come().is_some() && (upper.first..upper.last).contains(&(it.first - 1)))
+        });
         if let Some(upper) = self.lines[..index].last_mut().filter(is_rest) {
             (upper.mark, upper.name) = (entry.come.parent, line.name_of_parent());
-            upper.narrow(entry.expiry);
+            upper.narrow(entry.expiry.filter(|_| !is_shared));
         }
         // A withdrawn run may have cut the gap of its ancestors in parts already, and have given those their marks.
         let is_parent =

@@ -73,7 +73,17 @@ impl Log {
             let mut last = *numbers.end();
             while numbers.contains(&last) {
                 let (rest, mark) = (*numbers.start()..=last, last_mark.minus(numbers.end() - last));
-                if let Some(holder) = self.holder_of(last, *index, withdrawn) {
+                // Once two lives have parted, the other may fill a gap that leads to it, and leave no trace of this.
+                let is_rival = |it: &Line| {
+                    it.last <= last && it.mark.is_some_and(|mark| withdrawn.denies(it.last, mark))
+                };
+                let keeps_trace = |&it: &usize| {
+                    !(is_replaced
+                        && self.lines[it].is_gap()
+                        && self.ends_apart(it, withdrawn)
+                        && self.lines[..it].iter().any(is_rival))
+                };
+                if let Some(holder) = self.holder_of(last, *index, withdrawn).filter(keeps_trace) {
                     *index = holder;
                 } else {
                     let what = What::Gap(expiry.filter(|_| !is_replaced));

@@ -182,8 +182,7 @@ fn check_ins_of_very_many_starts_lengthen_no_emergency_and_fit_beside_any_body()
 }
 
 #[test]
-#[should_panic(expected = "a gap is shown")]
-fn known_issue_replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives() {
+fn replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives() {
     let mut world = World::friends();
     let backup = world.backup(A);
     for life in [&["text", "text", "safe"][..], &["safe", "safe", "text", "text", "text", "safe"]] {

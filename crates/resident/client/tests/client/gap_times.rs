@@ -191,23 +191,26 @@ fn known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_he
 }
 
 #[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime() {
-    let mut world = World::friends();
-    let backup = world.backup(A);
-    let [long, brief] =
-        [(Draft::DEFAULT_LIFETIME, "long", 2), (HOUR, "brief", 3)].map(|(lifetime, text, count)| {
-            world.wait(secs(60));
-            world.restore(A, backup.clone(), false);
-            world.take_air();
-            Vec::from_iter((0..count).map(|number| {
-                world.send_as(A, B, Class::Normal, &format!("{text} {number}"), lifetime);
-                world.take_air().pop().unwrap()
-            }))
-        });
-    // Only the first of the long ones is held up.
-    [&brief[2], &long[1], &brief[1], &brief[0]].into_iter().for_each(|text| assert!(world.hand(B, text)));
-    world.wait(10 * HOUR);
-    let screen = world.screen(B, A);
-    assert!(!screen.contains(&"-".into()), "it is missing early: {screen:?}");
+fn a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime() {
+    let orders = (0..4usize.pow(4)).map(|code| [0, 2, 4, 6].map(|shift| code >> shift & 3));
+    for order in orders.filter(|order| (0..4).all(|it| order.contains(&it))) {
+        let mut world = World::friends();
+        let backup = world.backup(A);
+        let [long, brief] =
+            [(Draft::DEFAULT_LIFETIME, "long", 2), (HOUR, "brief", 3)].map(|(lifetime, text, count)| {
+                world.wait(secs(60));
+                world.restore(A, backup.clone(), false);
+                world.take_air();
+                Vec::from_iter((0..count).map(|number| {
+                    world.send_as(A, B, Class::Normal, &format!("{text} {number}"), lifetime);
+                    world.take_air().pop().unwrap()
+                }))
+            });
+        // Only the first of the long ones is held up.
+        let texts = [&brief[2], &long[1], &brief[1], &brief[0]];
+        order.into_iter().for_each(|it| assert!(world.hand(B, texts[it])));
+        world.wait(10 * HOUR);
+        let screen = world.screen(B, A);
+        assert!(!screen.contains(&"-".into()), "it is missing early: {screen:?}, {order:?}");
+    }
 }
