@@ -630,3 +630,31 @@ fn a_late_answer_brings_nobody_who_has_left_back_into_a_part_of_the_group() -> R
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "he is back")]
+fn known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile() {
+    let mut world = World::with_group(4, 3);
+    world.edit(A, &[], &[B]).unwrap();
+    let removal = world.take_air();
+    world.edit(B, &[D], &[]).unwrap();
+    world.flush();
+    world.air = removal;
+    world.calm(10);
+    _ = world.edit(D, &[B], &[]);
+    world.calm(10);
+    assert!(!world.listed(A).contains(&B), "he is back");
+}
+
+#[test]
+#[should_panic(expected = "he learns that she took it")]
+fn known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change() {
+    let mut world = World::with_group(4, 3);
+    world.block(A, B).unwrap();
+    world.claim(B, A, (D, 1));
+    world.calm(10);
+    assert_eq!(world.listed(B), [A, B, C]);
+    world.post(A, "hello").unwrap();
+    world.calm(10);
+    assert_eq!(world.listed(B), [A, B, C], "he learns that she took it");
+}

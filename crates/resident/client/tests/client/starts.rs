@@ -330,3 +330,18 @@ fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() 
     let (world, id) = after_a_forgotten_text_has_expired();
     assert!(!world.fate(A, id).is_empty(), "she is told nothing");
 }
+
+/// Among so many lives, two are all but sure to choose one of a number's 65,536 keys.
+#[test]
+#[should_panic(expected = "does not open")]
+fn known_issue_the_texts_of_any_number_of_lives_open_without_their_sender() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    for life in 0..1500 {
+        world.restore(A, backup.clone(), false);
+        world.take_air();
+        world.send(A, B, "hello");
+        let text = world.take_one();
+        assert!(world.hand(B, &text), "the text of life {life} does not open");
+    }
+}
