@@ -22,8 +22,7 @@ impl Engine {
             self.held.collection = Collection::Asked;
             self.orders.push_back(Order::Send(ToNode::AskBacklog));
         }
-        let has_all_calls =
-            self.left_file_at.is_some() || self.client.as_ref().is_none_or(Client::has_all_calls);
+        let has_all_calls = self.left.is_any() || self.client.as_ref().is_none_or(Client::has_all_calls);
         self.held.collection == Collection::Done && has_all_calls
     }
 
@@ -33,7 +32,7 @@ impl Engine {
             return;
         }
         let is_all_here = unanswered as usize <= self.held.deliveries() && (waiting == 0 || unanswered > 0);
-        let is_done = is_all_here && !self.held.awaits_plan() || self.left_file_at.is_some();
+        let is_done = is_all_here && !self.held.awaits_plan() || self.left.is_any();
         self.held.collection = if is_done { Collection::Done } else { Collection::Open };
     }
 }

@@ -14,6 +14,7 @@ mod family;
 mod gateways;
 mod groups;
 mod held;
+mod left;
 mod network;
 mod plans;
 mod region;
@@ -26,8 +27,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_applink::Gateway;
-use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinId, ToApp, ToNode};
+use harbor_bundle::{Instant, Kind};
 pub use harbor_client::Now;
 use harbor_client::{Card, Client, Event};
 use serde_json::Value;
@@ -41,8 +42,6 @@ use crate::{Database, places};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
-/// A file that is left unanswered holds up the texts behind it, until the app attaches anew.
-const LEFT_FILE_PAUSE: Duration = Duration::from_secs(30);
 
 pub enum Traffic {
     Opened(Gateway),
@@ -77,8 +76,7 @@ pub struct Engine {
     /// `None` until there is an identity, and after a failure.
     client: Option<Client<Store>>,
     failure: Option<Problem>,
-    /// When mail was first left with the node for want of room, on this attachment.
-    left_file_at: Option<Instant>,
+    left: left::Left,
     /// The plan that it last gave a gateway.
     publishing: Option<BulletinId>,
     orders: VecDeque<Order>,
@@ -113,7 +111,7 @@ impl Engine {
             shares_name: None,
             gives_name: false,
             client: None,
-            left_file_at: None,
+            left: left::Left::default(),
             publishing: None,
             failure: None,
             orders: VecDeque::new(),
@@ -224,10 +222,7 @@ impl Engine {
         if self.failure.is_some() {
             self.load()?;
         }
-        let is_ample = self.store.room() == Room::Ample;
-        if self.left_file_at.is_some_and(|at| is_ample || self.now - at >= LEFT_FILE_PAUSE) {
-            self.close_link();
-        }
+        self.review_left_mail();
         self.ask_outlooks();
         self.review_later_words()
     }
@@ -263,10 +258,19 @@ impl Engine {
                 self.network.hear_estimate(to_home, bytes, wait)
             }
             Traffic::Packet(ToApp::Deliver(delivery)) if !self.store.admit(delivery.envelope.kind) => {
-                self.left_file_at.get_or_insert(self.now);
+                self.left.note(self.now, delivery.envelope.kind == Kind::Bulk)
             }
             Traffic::Packet(ToApp::Calls(_)) if !self.store.admits_emergencies() => {
-                self.left_file_at.get_or_insert(self.now);
+                self.left.note(self.now, false)
+            }
+            Traffic::Packet(ToApp::Backlog { unanswered, waiting })
+                if self.left.hear_backlog(self.now, unanswered, waiting) =>
+            {
+                self.close_link()
+            }
+            Traffic::Packet(packet @ ToApp::Deliver(_)) => {
+                self.left.note_taken();
+                self.pass_to_client(packet)?
             }
             Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(serial))) => self.hear_of_plan(serial),
             Traffic::Packet(ToApp::Bulletin(Bulletin::Plan { delta, newest })) => {
@@ -295,7 +299,8 @@ impl Engine {
     }
 
     fn forget_link(&mut self) {
-        (self.handover, self.left_file_at) = (None, None);
+        self.handover = None;
+        self.left.forget_link();
         self.status.gateway_plan = None;
         self.network.detach();
         self.held = held::Held::default();

@@ -1,6 +1,6 @@
 //! Seeded stories in which nothing that Ana's app owes a group or a relative keeps her full device from calling.
 
-use harbor_engine::api::{Command, Content, Conversation, Item, Message, Room, Stage};
+use harbor_engine::api::{Base64, Command, Content, Conversation, Item, Label, Message, Room, Stage};
 use harbor_engine::{Database, Reserve};
 
 use crate::county::{County, HALL, seeds};
@@ -119,5 +119,28 @@ fn a_full_device_can_call_whatever_it_owes_and_catches_up_once_it_has_room() {
         for group in groups {
             assert_eq!(list(&mut street, ANA, &group), list(&mut street, BEN, &group));
         }
+    }
+}
+
+#[test]
+fn a_file_that_finds_no_room_is_fetched_again_only_for_the_sake_of_mail_behind_it() {
+    let mut street = street();
+    street.know(CAI, &[ANA]);
+    fill(&mut street);
+    let attachments_in = |street: &mut County, seconds| {
+        let is_new = |_: &u32| {
+            let was_closed = street.engine(ANA).status().gateway.is_none();
+            redial(street);
+            was_closed
+        };
+        (0..seconds).filter(is_new).count()
+    };
+    for (round, most) in [0, 2].into_iter().enumerate() {
+        let bytes = Base64((0..20_000).flat_map(|_| Label::random().0.to_le_bytes()).collect());
+        street.try_send(CAI, "Ana", Content::File { name: "video".into(), bytes }).unwrap();
+        assert!(attachments_in(&mut street, 300) <= most);
+        street.say(CAI, "Ana", "Did you get it?");
+        attachments_in(&mut street, 35);
+        assert_eq!(street.has_read(ANA).len(), round + 1);
     }
 }

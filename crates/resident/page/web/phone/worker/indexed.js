@@ -223,7 +223,8 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
     try {
       // Another tab may have written since this one read.
       if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: {} })) : probeLater();
-      await store.tryRoom(AMPLE_BYTES);
+      // The largest file must fit beside the reserve, or it would be fetched and dropped again after each probe.
+      await store.tryRoom(AMPLE_BYTES + RESERVE_BYTES + USABLE_BYTES);
       await keepReserve();
       [isAmple, volume.roomBytes, volume.isReadOnly, spareBytes] = [true, Infinity, false, USABLE_BYTES];
     } catch {
