@@ -12,6 +12,7 @@ use crate::recipient::{Mark, Sight};
 pub(crate) struct Backups(FxHashMap<ResidentId, Backup>);
 
 struct Backup {
+    at: Micros,
     /// What the app will know of each of its sends once it is restored, in send order.
     memories: Vec<Memory>,
     /// The marks from this one on are in no backup, and have not been undone.
@@ -25,13 +26,15 @@ impl Backups {
             Memory { may_withhold: is_unanswered && !clearly_before(at, entry.sent), ..entry.memory }
         };
         let memories = entries.iter().filter(|entry| entry.from == who).map(memory).collect();
-        self.0.insert(who, Backup { memories, first_new_mark: marks.len() });
+        self.0.insert(who, Backup { at, memories, first_new_mark: marks.len() });
     }
 
     pub fn restore(&mut self, who: ResidentId, at: Micros, entries: &mut [Entry], marks: &mut Vec<Mark>) {
         let Some(backup) = self.0.get_mut(&who) else { return };
         for (entry, memory) in entries.iter_mut().filter(|entry| entry.from == who).zip(&backup.memories) {
             entry.memory = *memory;
+            entry.lives =
+                entry.lives.saturating_add((memory.pos.is_none() && entry.sent <= backup.at).into());
             if memory.may_withhold && entry.is_refused() {
                 entry.revived = entry.revived.min(at);
             }

@@ -1,6 +1,7 @@
 //! Takes a history's events, and reaches the verdict.
 
 use std::path::Path;
+use std::time::Duration;
 
 use harbor_region::input::quoted;
 use harbor_scenario::{
@@ -21,10 +22,9 @@ pub struct Options {
     pub full_stores: bool,
     /// These residents' apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
     pub untold: Vec<ResidentId>,
-    /// These residents' devices have their clocks put back, so nothing may show a restored app how old its backup is.
-    pub put_back: Vec<ResidentId>,
-    /// These residents' devices have their clocks set wrong, either way, so their apps may call a message overdue early.
-    pub wrong_clocks: Vec<ResidentId>,
+    /// When a resident's device has its clock set, and by how many seconds. Their app may then call a message overdue early,
+    /// and a step back hides that much of a backup's age.
+    pub clock_steps: Vec<(Duration, ResidentId, i64)>,
     /// The scenario may end while a call has no way to a desk, or even to a node. It is then only unshown.
     pub calls_may_wait: bool,
     pub limits: Vec<Limit>,
@@ -70,7 +70,8 @@ fn is_of(scenario: &Scenario, summary: &Summary) -> Result<bool, FileError> {
 
 /// Until when every node's clock is right, and those of these residents' devices.
 fn clocks_right_until(options: &Options, first_step: Micros, devices: &[ResidentId]) -> Micros {
-    if devices.iter().any(|who| options.wrong_clocks.contains(who)) { 0 } else { first_step }
+    let steps = options.clock_steps.iter().filter(|(_, who, shift_s)| devices.contains(who) && *shift_s != 0);
+    steps.map(|&(at, ..)| micros(at)).fold(first_step, Micros::min)
 }
 
 pub struct Checker<'a> {
@@ -167,14 +168,29 @@ impl<'a> Checker<'a> {
         if is_early && at < clocks_right_until(&self.options, self.ledger.first_clock_step, &[entry.from]) {
             self.findings.add(Fault::OverdueEarly, || entry.describe());
         }
+        if matches!(answer, Answer::Replaced)
+            && entry.memory.is_accepted
+            && !self.ledger.replacements_of(index).any(|later| later.memory.is_accepted)
+        {
+            self.findings.add(Fault::ReplacedWithoutCause, || entry.describe());
+        }
         let rules = self.rules_for(entry);
         rules.record(&mut self.ledger.entries[index], at, answer, &mut self.findings);
     }
 
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
+        let before_restore = entry.sent..=restored.unwrap_or(0);
+        let steps = self.options.clock_steps.iter();
+        let put_back: Micros = steps
+            .filter(|&&(at, who, shift_s)| {
+                who == entry.from && shift_s < 0 && before_restore.contains(&micros(at))
+            })
+            .map(|(.., shift_s)| micros(Duration::from_secs(shift_s.unsigned_abs())))
+            .sum();
         SenderRules {
-            is_put_back: self.options.put_back.contains(&entry.from),
+            unseen: put_back.min(before_restore.end().saturating_sub(entry.sent)),
+            running_since: self.ledger.running_since(entry.from),
             stores_fill: self.options.full_stores,
             is_untold: self.options.untold.contains(&entry.from),
             restored,
@@ -225,6 +241,9 @@ impl<'a> Checker<'a> {
         // Both sorts are stable, so each conversation keeps its order in time.
         self.ledger.entries.sort_by_cached_key(|entry| (entry_pair(entry), entry.rank));
         self.marks.sort_by_key(mark_pair);
+        let running_since = Vec::from_iter(
+            (0..self.scenario.residents.len()).map(|it| self.ledger.running_since(ResidentId(it as _))),
+        );
         let (mut entries, mut marks) = (&mut self.ledger.entries[..], &self.marks[..]);
         while let Some(pair) =
             entries.first().map(entry_pair).into_iter().chain(marks.first().map(mark_pair)).min()
@@ -243,8 +262,9 @@ impl<'a> Checker<'a> {
             {
                 self.findings.add(Fault::OverdueEarly, || describe_place(self.scenario, mark.place));
             }
-            let conversation =
+            let mut conversation =
                 Conversation { scenario: self.scenario, sends, marks: screen, findings: &mut self.findings };
+            conversation.judge_overdue_gaps(running_since.get(pair.1.index()).map_or(NEVER, |&it| it), ended);
             if [pair.0, pair.1].iter().any(|who| self.ledger.restored.contains_key(who)) {
                 conversation.judge_by_content(ended);
             } else {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_region::input::quoted;
 use harbor_scenario::{
-    Action, AppMessage, Body, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario, Step,
+    Action, AppMessage, Body, CheckIn, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario,
+    Step,
 };
 use rustc_hash::FxHashMap;
 
@@ -67,6 +68,8 @@ pub(crate) struct Entry {
     pub is_sent_anew: bool,
     /// It was refused as a draft that an untold restore had brought back.
     pub may_have_gone: bool,
+    /// How many lives of its sender's app may have given it a position.
+    pub lives: u8,
     pub memory: Memory,
 }
 
@@ -118,6 +121,7 @@ impl Entry {
             revived: NEVER,
             is_sent_anew: false,
             may_have_gone: false,
+            lives: 1,
             memory: Memory::default(),
             id: message.id,
         }
@@ -162,6 +166,8 @@ pub(crate) struct Ledger {
     pub presence: Presence,
     /// When each app that was restored from a backup first was, and last was.
     pub restored: FxHashMap<ResidentId, (Micros, Micros)>,
+    /// By conversation, each check-in with the index of its entry.
+    check_ins: FxHashMap<(ResidentId, ResidentId), Vec<(usize, CheckIn)>>,
     pub first_cut: Micros,
     /// When a node's clock was first set wrong.
     pub first_clock_step: Micros,
@@ -181,15 +187,13 @@ impl Ledger {
             plans: Default::default(),
             presence: Presence::default(),
             restored,
+            check_ins: Default::default(),
             first_cut: NEVER,
             first_clock_step: NEVER,
             last_step: 0,
             end: 0,
         };
         let (mut timeline, mut backups) = (scenario.timeline()?, FxHashMap::default());
-        // By conversation, the check-ins that nothing may replace yet, and whether that takes the sender's word.
-        // It does for a call for supplies, and for the word that ends one.
-        let mut standing = FxHashMap::<_, Vec<(usize, bool)>>::default();
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             let at = micros(at);
             (ledger.last_step, ledger.end) = (ledger.end, at);
@@ -201,13 +205,11 @@ impl Ledger {
                     }
                     let index = ledger.entries.len();
                     if let Body::CheckIn(new) = message.body {
-                        let earlier = standing.entry((message.from, message.to)).or_default();
-                        for (old, _) in
-                            earlier.extract_if(.., |(_, takes_word)| !*takes_word || new.replaces_need)
-                        {
-                            ledger.entries[old].replaceable = at;
+                        let earlier = ledger.check_ins.entry((message.from, message.to)).or_default();
+                        for &(old, _) in earlier.iter().filter(|&&(_, old)| replaces(new, old)) {
+                            ledger.entries[old].replaceable = ledger.entries[old].replaceable.min(at);
                         }
-                        earlier.push((index, new.needs_supplies || new.replaces_need));
+                        earlier.push((index, new));
                     }
                     ledger.entries.push(Entry::of_timeline(at, index, message));
                 }
@@ -231,6 +233,20 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// The later check-ins that may take this entry's place.
+    pub fn replacements_of(&self, index: usize) -> impl Iterator<Item = &Entry> {
+        let Entry { from, to, .. } = self.entries[index];
+        let mut all = self.check_ins.get(&(from, to)).into_iter().flatten();
+        let old = all.find(|&&(it, _)| it == index).map(|&(_, old)| old);
+        all.filter(move |&&(_, new)| old.is_some_and(|old| replaces(new, old)))
+            .map(|&(it, _)| &self.entries[it])
+    }
+
+    /// From when the app is neither closed nor restored.
+    pub fn running_since(&self, who: ResidentId) -> Micros {
+        self.presence.attached_since(who).max(self.restored.get(&who).map_or(0, |&(_, last)| last))
+    }
+
     /// False if its id is taken.
     pub fn add(&mut self, at: Micros, message: AppMessage) -> bool {
         let before = message.after.as_ref().and_then(|id| self.by_id.get(id));
@@ -239,6 +255,11 @@ impl Ledger {
         self.entries.push(Entry::new(at, rank, message));
         is_new
     }
+}
+
+/// It takes the sender's word to replace a call for supplies, or the word that ends one.
+fn replaces(new: CheckIn, old: CheckIn) -> bool {
+    new.replaces_need || !(old.needs_supplies || old.replaces_need)
 }
 
 pub(crate) fn describe_place(scenario: &Scenario, place: Place) -> String {

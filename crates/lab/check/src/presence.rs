@@ -24,6 +24,13 @@ impl Presence {
         self.0.get(&who).and_then(|moves| moves.last()).is_none_or(|&(_, is_attached)| is_attached)
     }
 
+    /// From when the app is attached to the end.
+    pub fn attached_since(&self, who: ResidentId) -> Micros {
+        let last_left =
+            self.0.get(&who).and_then(|moves| moves.iter().rfind(|(_, is_attached)| !is_attached));
+        last_left.map_or(0, |&(at, _)| self.next_attached(who, at))
+    }
+
     fn next_attached(&self, who: ResidentId, from: Micros) -> Micros {
         let moves = self.0.get(&who).map_or(&[][..], Vec::as_slice);
         let (past, later) = moves.split_at(moves.partition_point(|&(at, _)| at <= from));

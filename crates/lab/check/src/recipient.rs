@@ -1,5 +1,7 @@
 //! The rules for what a recipient sees of one sender's messages.
 
+use std::collections::BTreeMap;
+
 use harbor_scenario::{Digest, Place, Scenario};
 
 use crate::fault::{Fault, Findings};
@@ -76,6 +78,30 @@ impl Conversation<'_> {
         self.judge_positions();
         self.judge_arrivals(&mut slots);
         self.judge_gaps(&slots, ended);
+    }
+
+    /// A label is no end. An app that keeps running counts any lifetime by itself.
+    pub fn judge_overdue_gaps(&mut self, running_since: Micros, ended: Micros) {
+        let (mut overdue, mut screen) = (BTreeMap::new(), Vec::new());
+        for mark in self.marks {
+            match mark.sight {
+                Sight::Undone { marks } => screen.truncate(screen.len() - marks),
+                _ => screen.push(mark),
+            }
+        }
+        for mark in screen {
+            match mark.sight {
+                Sight::Overdue => _ = overdue.entry(mark.place.pos).or_insert(mark.at),
+                Sight::Above(_) | Sight::Notice => {}
+                _ => _ = overdue.remove(&mark.place.pos),
+            }
+        }
+        let longest = self.sends.iter().map(|send| send.missing_by() - send.sent).max().unwrap_or(0);
+        for (pos, at) in overdue {
+            if at.max(running_since).saturating_add(longest + REPORT_WITHIN) <= ended {
+                self.fault(Fault::MissingLate, pos);
+            }
+        }
     }
 
     /// Only a screen with some mark on it can be at fault.

@@ -130,9 +130,8 @@ impl Conversation<'_> {
             }
         }
         self.judge_order(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies, last_notice);
-        if life.start == 0 {
-            self.judge_lives(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies);
-        }
+        self.judge_lives(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies, &counts);
+        self.judge_hidden_gaps(&slots, life.end);
         self.judge_open_gaps(&slots, life);
     }
 
@@ -162,10 +161,18 @@ impl Conversation<'_> {
     }
 
     /// No divider excuses a message that stands above its own ancestor, once all between them have come.
-    fn judge_lives<'a>(&mut self, slots: impl Iterator<Item = (u64, &'a Slot)>, bodies: &Bodies) {
+    fn judge_lives<'a>(
+        &mut self,
+        slots: impl Iterator<Item = (u64, &'a Slot)>,
+        bodies: &Bodies,
+        shown: &FxHashMap<Digest, usize>,
+    ) {
         // A draft that one life dropped may have come from another.
         let is_link = |send: &Entry| {
-            send.shown != NEVER && send.withheld.min(send.expired) == NEVER && !send.may_have_gone
+            send.shown != NEVER
+                && shown.contains_key(&send.digest)
+                && send.withheld.min(send.expired) == NEVER
+                && !send.may_have_gone
         };
         let mut above = BTreeSet::new();
         for (pos, slot) in slots {
@@ -179,6 +186,17 @@ impl Conversation<'_> {
                 self.fault(Fault::OutOfOrder, pos);
             }
             above.insert(index);
+        }
+    }
+
+    /// Each hidden gap needs a check-in of its own that could be replaced.
+    fn judge_hidden_gaps(&mut self, slots: &[Slot], at: Micros) {
+        let replaceable = self.sends.iter().filter(|send| !clearly_before(at, send.replaceable));
+        let most = replaceable.map(|send| usize::from(send.lives)).sum();
+        if let Some((pos, _)) =
+            (1..).zip(slots).filter(|(_, it)| matches!(it.sight, Sight::Skipped)).nth(most)
+        {
+            self.fault(Fault::SkippedWithoutCause, pos);
         }
     }
 

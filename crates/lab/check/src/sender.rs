@@ -20,7 +20,9 @@ pub(crate) enum Answer {
 }
 
 pub(crate) struct SenderRules {
-    pub is_put_back: bool,
+    /// What a clock that was put back before a restore has hidden of the message's age.
+    pub unseen: Micros,
+    pub running_since: Micros,
     pub stores_fill: bool,
     pub is_untold: bool,
     /// When the sender's app was last restored from a backup.
@@ -99,16 +101,19 @@ impl SenderRules {
 
     /// Applies the rules that need the whole history, once `shown` is known.
     pub fn conclude(&self, entry: &Entry, ended: Micros, findings: &mut Findings) {
-        let unseen = self.restored.filter(|_| self.is_put_back).map_or(0, |at| at.saturating_sub(entry.sent));
-        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + unseen + REPORT_WITHIN);
+        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + self.unseen + REPORT_WITHIN);
         // A restored app must say again how a message ended, unless the message is not in the backup.
         let is_owed_again = |restored: Micros| {
             entry.forgotten.min(entry.overdue) == NEVER
                 && !entry.memory.is_settled
                 && due.max(restored + REPORT_WITHIN) <= ended
         };
-        let is_late = due <= ended
-            && due < outcome.min(entry.overdue).min(entry.forgotten).min(entry.withheld).min(entry.replaced);
+        // A label is no end. An app that keeps running counts the lifetime by itself.
+        let counted =
+            self.running_since.max(entry.sent).saturating_add(entry.expiry - entry.sent + REPORT_WITHIN);
+        let due_end = if entry.overdue <= due { counted.max(due) } else { due };
+        let is_late = due_end <= ended
+            && due_end < outcome.min(entry.forgotten).min(entry.withheld).min(entry.replaced);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
         let stands_until = if entry.is_sent_anew { entry.revived } else { NEVER };

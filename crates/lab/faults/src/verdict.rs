@@ -96,11 +96,8 @@ pub(crate) fn judge(
     let nodes = &scenario.region.nodes;
     let full_stores =
         prospects.fills_disks || nodes.iter().any(|node| node.storage_bytes < AMPLE_STORE_BYTES);
-    let shifted = |is_such: fn(i64) -> bool| {
-        clock_steps.iter().filter(|step| is_such(step.shift_s)).map(|step| step.resident).collect()
-    };
-    let (put_back, wrong_clocks) = (shifted(i64::is_negative), shifted(|shift_s| shift_s != 0));
-    let options = harbor_check::Options { full_stores, untold, put_back, wrong_clocks, ..Default::default() };
+    let clock_steps = clock_steps.iter().map(|step| (step.at, step.resident, step.shift_s)).collect();
+    let options = harbor_check::Options { full_stores, untold, clock_steps, ..Default::default() };
     let report = harbor_check::check(scenario, history, &outcome.summary, options)?;
     let is_excused = |fault| fault == Fault::NothingAnswered && prospects.has_no_sender(departed);
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {

@@ -45,6 +45,26 @@ fn a_check_in_is_replaced_only_by_a_later_one_and_a_need_only_on_its_senders_wor
 }
 
 #[test]
+fn a_saved_check_in_is_replaced_only_by_a_saved_one() {
+    let safe = CheckIn::default();
+    replacing(safe, safe).moving(accepted(2, 2), 5.5).breaks(Fault::ReplacedWithoutCause);
+}
+
+#[test]
+fn after_a_restore_one_replaced_check_in_excuses_only_one_hidden_gap() {
+    let play = || {
+        let play = replacing(CheckIn::default(), CheckIn::default());
+        let play = play.after(8.0, Action::BackupApp(ANA)).with(8.0, What::BackupApp(ANA));
+        play.after(9.0, Action::RestoreApp(ANA)).with(9.0, What::RestoreApp(ANA))
+    };
+    play().holds();
+    play()
+        .with(10.0, What::Pending(place(3)))
+        .with(10.0, What::Skipped(place(3)))
+        .breaks(Fault::SkippedWithoutCause);
+}
+
+#[test]
 fn the_word_that_ends_a_need_is_replaced_only_by_the_same() {
     let (safe, ending) = (CheckIn::default(), CheckIn { replaces_need: true, ..CheckIn::default() });
     replacing(ending, CheckIn { people: 2, ..ending }).holds();

@@ -107,6 +107,11 @@ impl Play {
         self
     }
 
+    pub fn setting_clock(mut self, at_s: u64, who: ResidentId, shift_s: i64) -> Self {
+        self.options.clock_steps.push((Duration::from_secs(at_s), who, shift_s));
+        self
+    }
+
     pub fn report(mut self) -> Report {
         let nodes =
             "node = [{name='a', kind='radio', storage_mib=1}, {name='b', kind='radio', storage_mib=1}]";

@@ -147,7 +147,8 @@ fn only_a_wrong_clock_excuses_an_early_overdue() {
     for label in [message, What::GapOverdue(place(2))] {
         let early = || honest().with(50.0, label.clone());
         early().breaks(Fault::OverdueEarly);
-        Play { options: Options { wrong_clocks: vec![ANA], ..Options::default() }, ..early() }.holds();
+        early().setting_clock(40, ANA, 90).holds();
+        early().setting_clock(60, ANA, 90).breaks(Fault::OverdueEarly);
         early().after(40.0, Action::Clock { nodes: vec![harbor_region::NodeId(0)], shift_s: 90.0 }).holds();
         honest().with(102.0, label.clone()).holds();
     }

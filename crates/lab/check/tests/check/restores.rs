@@ -230,20 +230,26 @@ fn a_gap_excuses_the_order_only_of_two_lives() {
 #[test]
 fn overdue_is_a_report_in_time_unless_it_is_taken_back() {
     let overdue = |is_so| What::Overdue { id: MessageId::Number(5), is_so };
-    let with_draft =
-        || Play { options: Options { wrong_clocks: vec![ANA], ..Options::default() }, ..with_draft() };
-    with_draft().with(240.0, overdue(true)).holds();
+    let with_draft = || with_draft().setting_clock(0, ANA, 90);
+    with_draft().with(240.0, overdue(true)).with(350.0, expired(5)).holds();
+    with_draft().with(240.0, overdue(true)).with(370.0, expired(5)).breaks(Fault::SilentlyDropped);
     with_draft().with(200.0, overdue(true)).with(200.0, withheld(5)).holds();
     with_draft().with(210.0, overdue(true)).with(220.0, overdue(false)).breaks(Fault::SilentlyDropped);
 }
 
 #[test]
-fn a_restored_app_whose_clock_was_put_back_has_a_lifetime_from_the_restore() {
-    let play = |put_back, at_s| Play {
-        options: Options { put_back, ..Options::default() },
-        ..with_draft().with(at_s, expired(5))
-    };
-    play(vec![ANA], 350.0).holds();
-    play(vec![ANA], 370.0).breaks(Fault::SilentlyDropped);
-    play(vec![BEN], 350.0).breaks(Fault::SilentlyDropped);
+fn a_clock_that_was_put_back_before_a_restore_excuses_only_the_time_that_it_hid() {
+    let play = |at_s| with_draft().with(at_s, expired(5));
+    play(350.0).setting_clock(160, ANA, -900).holds();
+    play(370.0).setting_clock(160, ANA, -900).breaks(Fault::SilentlyDropped);
+    for (at_s, who, shift_s) in [(160, BEN, -900), (160, ANA, -20), (100, ANA, -900), (210, ANA, -900)] {
+        play(350.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
+    }
+}
+
+#[test]
+fn an_overdue_gap_must_end_once_its_app_has_run_for_a_lifetime() {
+    let play = || honest().without(What::Missing(place(2))).with(103.0, What::GapOverdue(place(2)));
+    play().breaks(Fault::MissingLate);
+    play().after(150.0, Action::Move { resident: BEN, node: None }).holds();
 }
