@@ -199,14 +199,18 @@ fn signing_notes_the_endings_and_revocations_that_an_earlier_release_only_filed(
     office.run("region sign hill.toml hill --allow-unreachable")?;
     office.edit("bay.toml", "name = \"Depot (hill)\"", "name = \"Depot (hill)\"\nrevoked = true")?;
     let founder = |county| anyhow::Ok(office.plan(county)?.succession.founder().context("no founder")?.0);
+    let mut from_a_backup = office.plan("bay")?;
     for county in ["hill", "moor"] {
+        from_a_backup = office.plan("bay")?;
         let filed = format!("bay/counties/{}.plan", hex::encode(founder(county)?));
         office.copy(&format!("{county}/region.plan"), &filed)?;
+        office.run("region sign bay.toml bay --allow-unreachable")?;
     }
-    office.run("region sign bay.toml bay --allow-unreachable")?;
     let plan = office.plan("bay")?;
     assert!(plan.voids(&harbor_region::Holder { role: harbor_region::Role::Guest, name: "", key: &depot.0 }));
-    assert_eq!([plan.endings_with(&founder("hill")?), plan.endings_with(&founder("moor")?)], [0, 1]);
+    assert_eq!(plan.endings_with(&founder("moor")?), 0, "Moor would take it for a new ending");
+    from_a_backup.serial += 100;
+    assert_eq!(from_a_backup.succeeds(&plan), Err(harbor_region::PlanError::Behind));
     Ok(())
 }
 

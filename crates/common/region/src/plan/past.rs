@@ -133,10 +133,10 @@ impl Plan {
         (0..).take_while(|&count| self.past.retired.contains(&ending(founder, count))).count()
     }
 
-    /// There has been a treaty with that county. Call it after [`Self::follow`].
+    /// There has been a treaty with that county. It counts as no ending, which that county would take for a new one.
     pub fn note_past_treaty(&mut self, founder: &[u8; 32]) {
         if self.region.counties().iter().all(|county| county.founder != *founder) {
-            self.past.retired.insert(ending(founder, 0));
+            self.past.retired.insert(print_of(founder, "past treaty"));
         }
     }
 
