@@ -266,7 +266,7 @@ test("a visitor follows the host's new plan", async () => {
 
 /** Runs in the page. The prepared app seems to be of the link's version before, and the gateway to it of the next, or as given. */
 function outdate(/** @type {number | undefined} */ gateways) {
-  if (location.protocol !== "https:") return;
+  if (location.protocol !== "https:" && !gateways) return;
   for (const { prototype } of [WebSocket, RTCDataChannel]) {
     const { send } = prototype;
     prototype.send = function (/** @type {any} */ record) {
@@ -306,6 +306,19 @@ test("a phone says that a call must be written again on the page of a gateway th
   await ana.isTold(/of different versions/);
   await ana.press("Emergency");
   await ana.dialog.getByLabel("write the call again there").waitFor();
+});
+
+test("a walk-up page keeps its call where the gateway's own page could not start", async () => {
+  const { ana } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.page.addInitScript(outdate, 4);
+  await ana.page.reload();
+  await ana.isTold(/open this address in a private tab/);
+  await ana.call("The dyke has gone");
+  await ana.sees("The dyke has gone");
+  await ana.page.close();
+  await phone.open(WALK_UP);
+  await callAt("desk", "The dyke has gone");
 });
 
 test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region", { todo: true }, async () => {

@@ -212,6 +212,11 @@ export default {
     "Louvri paj pwen aksè a, epi ekri apèl la ankò la",
     "打开接入点的页面，并在那里重新填写求助内容",
   ],
+  "This gateway is of an older version. To call for help through it, open this address in a private tab.": [
+    "Este punto de acceso tiene una versión anterior. Para pedir ayuda a través de él, abra esta dirección en una pestaña privada.",
+    "Pwen aksè sa a gen yon vèsyon ki pi ansyen. Pou mande sekou ladan l, louvri adrès sa a nan yon onglè prive.",
+    "此接入点的版本较旧。要通过它求助，请在无痕标签页中打开此地址。",
+  ],
   "This app and the gateway are of different versions. Its own page can still call for help, but whoever runs this Wi-Fi could read the call.":
     [
       "Esta app y el punto de acceso tienen versiones distintas. Su página aún puede pedir ayuda, pero quien administra este Wi-Fi podría leer la llamada.",

@@ -53,11 +53,17 @@ function desksHere() {
   return visits.find((it) => it.takes_calls || (it.is_here && it.status.can_call)) ?? own;
 }
 
+/** Whether the gateway's page would take this one's place, and be too old to open what this one has stored. */
+function isDeadEnd() {
+  const { detour } = ownStatus();
+  return detour?.by === "page" && !detour.takes_calls && new URL(`http://${detour.address}`).origin === location.origin;
+}
+
 /** @returns {Detour | undefined} Nothing while a call belongs in the network on screen */
 export function otherWay() {
   const { detour, visits } = ownStatus();
   const isVisited = detour?.by === "visit" && visits.some((it) => it.network === detour.network && it.is_here);
-  const way = detour && !isVisited && !networks().some(isInReach) ? detour : wayTo(desksHere());
+  const way = detour && !isVisited && !isDeadEnd() && !networks().some(isInReach) ? detour : wayTo(desksHere());
   return way.by === "page" || way.network !== viewed ? way : undefined;
 }
 
@@ -203,7 +209,7 @@ export const refreshVisits = coalesced(async () => {
   [toldNews, toldAlarms] = [news, alarmsElsewhere()];
   const doors = others.map((it) => ({ network: it.network, name: it.name, count: newsIn(it.status) }));
   if (way?.by === "visit" && doors.every((it) => it.network !== way.network)) doors.push({ ...way, count: 0 });
-  const look = JSON.stringify([language, viewed, here?.is_temporary, way, callWay, doors, calls]);
+  const look = JSON.stringify([language, viewed, here?.is_temporary, way, isDeadEnd(), callWay, doors, calls]);
   if (look === shown) return;
   shown = look;
 
@@ -211,6 +217,8 @@ export const refreshVisits = coalesced(async () => {
     viewed && t("You are visiting “{name}”, which is not your own network.", { name: here?.name ?? "" }),
     here?.is_temporary && t("This device can’t store the visit, so keep the app open."),
     way && describe(way).reason,
+    isDeadEnd() &&
+      t("This gateway is of an older version. To call for help through it, open this address in a private tab."),
     calls.length > 0 && t("Still waiting to be sent: “{text}”", { text: calls[0].words.slice(0, QUOTED_LETTERS) }),
   ].filter(Boolean);
   const door = (/** @type {(typeof doors)[number]} */ { network, name, count }) => {

@@ -80,6 +80,7 @@ export function showConfirm(title, warning, action, act) {
     confirm,
     button(t("Cancel"), () => dialog.close()),
   );
+  return dialog;
 }
 
 /**

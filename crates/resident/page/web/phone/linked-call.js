@@ -44,7 +44,6 @@ export const followCallLink = coalesced(async () => {
   if (!status().gateway && !otherWay() && !hasSearched) return;
   linked = readCallLink("");
   try {
-    if (name && status().me?.name === t("Unknown")) await ask("rename", { name }).catch(() => {});
     await follow(writer, name, calls);
   } catch (error) {
     keepEmergency(calls.map(({ words }) => words).join("\n"), error);
@@ -67,6 +66,7 @@ async function follow(writer, name, calls) {
   const fresh = calls.filter((call) => earlier.every(({ label }) => label !== call.label));
   if (fresh.length === 0) return;
   const call = async (isVouched = true) => {
+    if (isVouched && name && status().me?.name === t("Unknown")) await ask("rename", { name }).catch(() => {});
     const { me } = status();
     const with_name = Boolean(name) && (name === me?.name || (isVouched && me?.shares_name === true));
     const key = await callBy(
@@ -84,7 +84,9 @@ async function follow(writer, name, calls) {
   if (network && !last) return call(false);
   const words = fresh.map((it) => it.words).join("\n");
   const question = isOpen ? t("Add this to your call?") : t("Call for help with these words?");
-  showConfirm(question, words, t("Send emergency text"), () => call());
+  const dialog = showConfirm(question, words, t("Send emergency text"), () => call());
+  // The tab keeps the link until then, so that a reload asks again.
+  await new Promise((resolve) => dialog.addEventListener("close", resolve));
 }
 
 async function home() {
