@@ -6,12 +6,10 @@
 
 **Cause.** Eight frames with none heard counted as deafness, though a broadcast asks for no answer.
 
-**Fix.** Frames within 5 s of each other count as one.
+**Fix.** Nearly full frames no longer count. They are mostly pieces, and a node that gets no answers soon sends short probes.
 
-**Tests.** `a_broadcast_after_a_lull_resets_no_modem` in `harbor-modem`, which failed without the fix, and the script.
+**Tests.** `a_long_broadcast_resets_no_modem` in `harbor-modem`, and the script.
 
-**What failed.** Nothing else was tried.
+**What failed.** We first counted frames within 5 s of each other as one. A tester found that a deaf modem with mail was then reset after 58 to 134 s, not 52 to 65.
 
-**Cost.** A deaf modem that sends seldom is found later.
-
-**What is left.** The driver can't read frames. So 35 s of broadcasts, with no frame heard from anyone for a minute, still look like deafness.
+**Cost.** None is known.

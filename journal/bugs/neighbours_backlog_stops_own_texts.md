@@ -6,10 +6,10 @@
 
 **Cause.** The modem waited for the duty of a whole turn, whose size counted the deferred texts behind hers.
 
-**Fix.** The station remembers how far ahead of their time it has sent texts. While it lacks duty for a whole turn, a text that is due before that goes without those behind it.
+**Fix.** While a station lacks duty for a whole turn, texts that are due within five minutes of now go without those behind them. An allowance of under 90 exchanges still waits.
 
 **Tests.** `a_text_takes_the_duty_that_a_deferred_backlog_has_left` in `harbor-radio`, which failed without the fix, and the script.
 
-**What failed.** Sending any head of a queue as soon as it fits was ruled out by reading. In a storm, each text would pay for its own request and answer.
+**What failed.** The station first remembered how far ahead it had sent texts. A new tester's `restart_puts_own_text_behind_backlog` showed that a restart or a new plan forgot that. Sending any head of a queue as soon as it fits was ruled out by reading. In a storm, each text would pay for its own request and answer.
 
 **Cost.** None is known.

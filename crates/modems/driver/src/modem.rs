@@ -227,6 +227,7 @@ impl Runner {
         while let Some(output) = self.gate.poll(now) {
             match (output, &mut self.opened) {
                 (GateOutput::ToDriver(command), Some(opened)) => {
+                    self.hearing.handle_command(&command, self.channel.frame_bytes);
                     opened.device.driver().handle_command(now, command);
                     has_given = true;
                 }

@@ -5,12 +5,10 @@ use std::time::Duration;
 use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 
-use crate::ModemEvent;
+use crate::{ModemCommand, ModemEvent};
 
 /// A neighbour answers mail at once, so this many frames in a row are seldom all met with silence.
 const UNANSWERED_FRAMES: u32 = 8;
-/// Frames that are closer count as one, as a broadcast sends many and asks for no answer.
-const LEAST_GAP: Duration = Duration::from_secs(5);
 /// The neighbours may really be gone, so each reset that doesn't help doubles the wait.
 const PATIENCE: Backoff = Backoff::new(Duration::from_secs(60), Duration::from_secs(3600));
 
@@ -26,23 +24,29 @@ pub enum ReceiverFault {
 pub struct Hearing {
     /// When the first frame left since one was heard, and how many have.
     unanswered: Option<(Instant, u32)>,
-    next_counts_at: Instant,
+    /// Long frames are mostly pieces, which ask for no answer. A node that gets none soon sends short probes.
+    is_sending_long: bool,
     patience: Backoff,
 }
 
 impl Default for Hearing {
     fn default() -> Self {
-        Self { unanswered: None, next_counts_at: Instant::ZERO, patience: PATIENCE }
+        Self { unanswered: None, is_sending_long: false, patience: PATIENCE }
     }
 }
 
 impl Hearing {
+    pub fn handle_command(&mut self, command: &ModemCommand, frame_bytes: usize) {
+        if let ModemCommand::Transmit(frame) | ModemCommand::Replace(frame) = command {
+            self.is_sending_long = frame.len() > frame_bytes * 3 / 4;
+        }
+    }
+
     /// It outlives the resets that it asks for.
     pub fn handle_event(&mut self, now: Instant, event: &ModemEvent) -> Result<(), ReceiverFault> {
         match event {
-            ModemEvent::Heard(_) => *self = Self::default(),
-            ModemEvent::Left if now >= self.next_counts_at => {
-                self.next_counts_at = now + LEAST_GAP;
+            ModemEvent::Heard(_) => (self.unanswered, self.patience) = (None, PATIENCE),
+            ModemEvent::Left if !self.is_sending_long => {
                 let (since, frames) = self.unanswered.get_or_insert((now, 0));
                 *frames += 1;
                 if *frames >= UNANSWERED_FRAMES && now - *since >= self.patience.wait() {
@@ -75,10 +79,11 @@ mod tests {
     }
 
     #[test]
-    fn a_broadcast_after_a_lull_resets_no_modem() {
+    fn a_long_broadcast_resets_no_modem() {
         let mut hearing = Hearing::default();
-        for ms in [0].into_iter().chain((62_000..87_000).step_by(600)) {
-            let now = Instant::ZERO + Duration::from_millis(ms);
+        for second in 0..300 {
+            hearing.handle_command(&ModemCommand::Transmit(vec![0; 190].into()), 200);
+            let now = Instant::ZERO + Duration::from_secs(second);
             assert_eq!(hearing.handle_event(now, &ModemEvent::Left), Ok(()));
         }
     }

@@ -99,7 +99,14 @@ fn a_text_takes_the_duty_that_a_deferred_backlog_has_left() {
         rig.submit(0, bundle);
     }
     rig.run(secs(60));
-    for _ in 0..3 {
+    for has_new_plan in [false, true, false] {
+        if has_new_plan {
+            let now = rig.now;
+            let statement = rig.radio(0).statement(now, ChannelId(0)).unwrap();
+            rig.kill(0);
+            rig.start(0);
+            rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Duty(statement));
+        }
         let text = rig.send(0, 1, Kind::Normal, 40);
         assert!(rig.run_until(secs(60), |rig| rig.wait_of(text).is_some()));
     }
