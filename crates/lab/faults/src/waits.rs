@@ -1,6 +1,6 @@
 //! Checks that mail doesn't wait while lasting links of one county join its holder to its attached recipient.
 //!
-//! Over idle links it may wait a minute. Over busy ones it may wait as long again as they need for all the mail that is under
+//! Over idle links it may wait a minute and its own crossing. Over busy ones it may wait as long again as they need for all the mail that is under
 //! way, if news and retries take their most. And those must have drained from every link some hours into the calm.
 //! The disks, the timeline and the bytes on each link are the evidence. No node is asked.
 
@@ -91,13 +91,16 @@ impl Waits<'_> {
                 |it: &&Mail| it.submitted <= at && it.delivery.as_ref().is_none_or(|it| it.1.end >= since);
             let bytes: u64 =
                 self.mail.values().filter(is_under_way).map(|it| it.bytes + WRAPPING_BYTES).sum();
-            let patience =
-                |link: &Link| PATIENCE + Duration::from_secs(8 * bytes * LINK_PARTS / link.rate_bps);
-            let waits = self.scenario.region.links.iter().map(patience).chain([PATIENCE]);
+            // While it is idle, and while it is busy.
+            let patience = |link: &Link| {
+                [self.mail[name].bytes, bytes * LINK_PARTS]
+                    .map(|it| PATIENCE + Duration::from_secs(8 * it / link.rate_bps))
+            };
+            let waits = self.scenario.region.links.iter().flat_map(patience).chain([PATIENCE]);
             let has_had_way = |&wait: &Duration| {
                 let span = at - wait..at;
                 self.joins([*holder, *place], &span, |id, link| {
-                    patience(link) <= wait || self.is_idle(id, &span)
+                    patience(link)[usize::from(!self.is_idle(id, &span))] <= wait
                 })
             };
             if let Some(wait) = waits.filter(|&wait| since + wait <= at).find(has_had_way) {

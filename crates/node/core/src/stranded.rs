@@ -5,12 +5,13 @@
 
 use std::io;
 
-use harbor_bundle::{Bundle, Instant, Route};
+use harbor_bundle::{Bundle, Instant, Lane, Route};
 use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_routing::Router;
 use harbor_store::{Disk, Key};
 
+use crate::apps::is_spare;
 use crate::custody::{Course, Custody, Entry, Role, Stage};
 use crate::whereabouts::Directory;
 
@@ -55,13 +56,13 @@ pub fn copies(
 }
 
 /// A stick goes between the nodes of one county. So mail for another is bound for a node at the border, which sends it on
-/// to its keeper, unless IP reaches one.
+/// to its keeper, unless IP crosses such a border.
 fn within_county(router: &mut Router, entry: &Entry, course: Course) -> Vec<Course> {
     if !course.target.is_abroad() {
         return vec![course];
     }
     let nodes = router.border_nodes_towards(course.target);
-    let is_needed = entry.role != Role::Note && !nodes.iter().any(|&node| router.reaches(node));
+    let is_needed = entry.role != Role::Note && !router.has_link_towards(course.target);
     nodes.into_iter().filter(|_| is_needed).map(|node| Course::to(node, Stage::Hinted)).collect()
 }
 
@@ -76,6 +77,12 @@ pub fn copy<D: Disk>(now: Instant, custody: &mut Custody<D>, offered: Ticket) ->
         return Ok(None);
     }
     let bundle = (0..READS).find_map(|_| custody.bundle(now, key)).ok_or(io::ErrorKind::InvalidData)?;
+    // No word of its delivery will come from abroad, so it stops counting as stuck until its keeper sends it again.
+    custody.index.update(key, |entry| {
+        if is_spare(entry) && entry.to.home.is_abroad() {
+            entry.lane = entry.lane.max(Lane::UrgentReceipt);
+        }
+    });
     Ok(Some(Bundle { route: Route { overland: false, ..course.onto(bundle.route) }, ..bundle }))
 }
 

@@ -28,6 +28,7 @@ mod radios;
 mod real_storm;
 mod rosters;
 mod seeds;
+mod shared_channel;
 mod silent_cut;
 mod slow_links;
 mod stories;

@@ -71,3 +71,14 @@ fn the_first_seeds_pass_with_their_regions_dealt_out_among_counties() {
     let failures: Vec<_> = verdicts.iter().filter(|(_, verdict)| verdict.is_err()).collect();
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+#[test]
+fn the_first_seeds_pass_with_split_counties_or_travellers_and_let_no_mail_wait() {
+    use harbor_faults::Harsh::{Pockets, Splits, Travellers, Waits};
+    let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    for kinds in [&[Splits][..], &[Travellers], &[Pockets, Waits]] {
+        let verdicts = play_seeds(1..5, kinds, threads, |_, _| {});
+        let failures: Vec<_> = verdicts.iter().filter(|(_, verdict)| verdict.is_err()).collect();
+        assert!(failures.is_empty(), "{kinds:?}: {failures:?}");
+    }
+}

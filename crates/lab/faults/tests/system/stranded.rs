@@ -159,3 +159,8 @@ fn an_emergency_finds_an_evacuee_whose_county_had_only_the_node_that_died() {
 fn overlapping_runs_of_replaced_check_ins_are_no_sign_of_a_restore() {
     ["103000534", "103001116"].into_iter().for_each(play_open);
 }
+
+#[test]
+fn mail_that_waits_for_the_air_takes_a_link_that_has_just_brought_word_of_its_reader() {
+    Script::load(&folder().with_file_name("late").join("303034")).unwrap().check_waits().unwrap();
+}

@@ -60,6 +60,9 @@ impl Apps {
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
         }
+        if stage == Stage::Open && entry.to.home.is_abroad() {
+            detours::follow_round(cx, key, entry);
+        }
         let second = cx.custody.clock.second(cx.now);
         let mut until = term_end(second, entry, is_staying);
         // However old the mail is, nodes have disagreed only since its keeper came back.

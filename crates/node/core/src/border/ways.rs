@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::impasses::tell_of_impasse;
 use super::windows::Windows;
 use crate::context::Context;
-use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage, is_file};
 use crate::transit::journey;
 use crate::whereabouts::{crosses_borders, detours};
 
@@ -181,17 +181,21 @@ pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, t
 }
 
 /// For a target abroad that has no route. This county may be in parts, of which another has the border that leads there, or
-/// an heir of the home. So each such node that links may reach is sent a spare, once.
+/// an heir of the home. So each such node that links may reach is sent a spare, once. If there is none, the nearest gets
+/// one by air, unless it is a file.
 pub fn try_other_parts<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, target: NodeId) {
     if !target.is_abroad() || is_dead_end(cx, entry) || entry.marks.has_detoured() {
         return;
     }
     let heirs = cx.routes.graph().plan().region.heirs_abroad(entry.to.home);
-    let mut doors = BTreeSet::from_iter(cx.routes.doors_towards(cx.now, target));
+    let doors = cx.routes.doors_towards(cx.now, target);
+    let (nearest, mut doors) = (doors.first().copied(), BTreeSet::from_iter(doors));
     doors.extend(
         heirs.into_iter().filter(|it| !it.is_abroad()).filter_map(|it| cx.routes.name_as_door(cx.now, it)),
     );
     doors.retain(|&door| cx.routes.outlook(cx.now, door) == Outlook::Fast);
+    doors
+        .extend(nearest.filter(|_| doors.is_empty() && !is_file(cx.custody.sealed_bytes(key, entry).into())));
     for door in doors {
         if send_spare_abroad(cx, key, entry, Course::to(door, Stage::Open)).is_some() {
             entry.marks = entry.marks.with_detoured(true);

@@ -101,7 +101,10 @@ impl Whereabouts {
         ((at, notes), tags): Roll,
         is_crowded: bool,
     ) -> Option<bool> {
-        (notes.len() <= MOST_NAMES && local_name(cx, at).is_abroad()).then_some(())?;
+        // A home's heir may be in another part of its shelter's own county. It can check no tag, and so asks for proofs.
+        let place = local_name(cx, at);
+        (notes.len() <= MOST_NAMES && (place.is_abroad() || home.is_abroad() && place != cx.me))
+            .then_some(())?;
         let ((mut wanted, mut gone), mut newcomers) = (Reply::default(), Vec::new());
         for ((id, stamp_ms), tag) in batches::stamps(&notes).zip(tags) {
             let known = cx.directory.get(id).filter(|known| known.home == home);
@@ -113,20 +116,25 @@ impl Whereabouts {
                     newcomers.push(id);
                 }
                 None => wanted.push(id.0),
-                Some(note) if note.at != at => gone.push((id.0, stamp_ms)),
+                Some(note) if note.at != place => gone.push((id.0, stamp_ms)),
                 Some(_) => {}
             }
         }
         reply(cx, to, at, &(wanted, gone));
+        self.spread_word(cx, home, at, &newcomers);
+        if is_crowded && !newcomers.is_empty() {
+            crowds::note(cx, home, at, newcomers.iter().copied());
+        }
+        Some(!newcomers.is_empty())
+    }
+
+    /// For moves that gossip has no signed note of.
+    fn spread_word<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, at: NodeId, newcomers: &[Sender]) {
         let covered =
             Vec::from_iter(newcomers.iter().copied().filter(|&id| cx.directory.coverage.covers(id)));
         if let Some(batch) = batches::encode(at, cx.directory, &covered) {
             self.spread_batch(cx, home, &batch);
         }
-        if is_crowded && !newcomers.is_empty() {
-            crowds::note(cx, home, at, newcomers.iter().copied());
-        }
-        Some(!newcomers.is_empty())
     }
 
     fn take_proofs<D: Disk>(
@@ -162,6 +170,9 @@ impl Whereabouts {
             gone.extend(latest.filter(|it| it.stamp_ms > stamp_ms && it.at != at).map(|_| (id.0, stamp_ms)));
         }
         reply(cx, to, at, &(Vec::new(), gone));
+        if !names_counties && home.is_abroad() {
+            self.spread_word(cx, home, at, &newcomers);
+        }
         if is_crowded && !newcomers.is_empty() {
             crowds::note(cx, home, at, newcomers.into_iter());
         }

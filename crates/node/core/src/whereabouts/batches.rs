@@ -81,18 +81,34 @@ pub(super) fn gather(place: NodeId, directory: &Directory, ids: &[Sender]) -> Op
 impl Whereabouts {
     /// Word of this node's visitors for each of their homes that no IP path reaches. No such bundle may be in the
     /// store, as only a home's keeper is told, and that may be this very node.
-    pub fn notes_by_hand<D>(cx: &Context<D>) -> Vec<Bundle> {
+    pub fn notes_by_hand<D>(cx: &mut Context<D>) -> Vec<Bundle> {
         let mut visitors = BTreeMap::<_, Vec<_>>::new();
         for (&id, resident) in cx.directory.after(None) {
-            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) && !resident.home.is_abroad() {
+            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) {
                 visitors.entry(resident.home).or_default().push(id);
             }
         }
-        let batches =
-            visitors.iter().flat_map(|(&home, ids)| ids.chunks(SURE_TO_FIT).map(move |ids| (home, ids)));
-        let seal =
-            |(home, ids)| Some(bundle(Mailbox { home, hint: 0 }, home, encode(cx.me, cx.directory, ids)?));
-        batches.filter_map(seal).collect()
+        let mut notes = Vec::new();
+        for (home, ids) in visitors {
+            let to = Mailbox { home, hint: 0 };
+            if !home.is_abroad() {
+                let batches = ids.chunks(SURE_TO_FIT).filter_map(|ids| encode(cx.me, cx.directory, ids));
+                notes.extend(batches.map(|sealed| bundle(to, home, sealed)));
+            } else if !cx.routes.has_link_towards(home) {
+                // A node at the border reads their proofs, and sends them on.
+                let nodes = cx.routes.border_nodes_towards(home);
+                for node in nodes.into_iter().filter(|&node| !cx.routes.reaches(node)) {
+                    let proofs = ids
+                        .chunks(abroad::MOST_PROOFS)
+                        .filter_map(|ids| abroad::encode_proofs(cx, cx.me, ids));
+                    let route = Course::to(node, Stage::Hinted).route();
+                    notes.extend(
+                        proofs.map(|sealed| Bundle { route: route.clone(), ..bundle(to, node, sealed) }),
+                    );
+                }
+            }
+        }
+        notes
     }
 
     /// Tells a shelter of its visitors who have since gone elsewhere. If that is lost, it will ask again.

@@ -12,8 +12,8 @@ use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
-use super::Whereabouts;
 use super::batches::pass_on;
+use super::{Whereabouts, addressing};
 use crate::apps::is_spare;
 use crate::border::send_spare_abroad;
 use crate::context::Context;
@@ -26,11 +26,34 @@ const MOST_WINDOWS: usize = 4;
 const STALE_HINT: Duration = Duration::from_secs(3600);
 
 impl Whereabouts {
+    /// Reads another county's word for a shelter that has no route, as this node may keep spares for its visitors.
+    pub fn read_for_shelter<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        if entry.role == Role::Note
+            && entry.trail.is_imported()
+            && !entry.course.target.is_abroad()
+            && let Some(bundle) = cx.custody.peek(cx.now, key)
+        {
+            self.overhear(cx, &bundle.envelope);
+        }
+    }
+
     /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
-    pub fn look_past_window<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+    /// So it does after a change of routes, as a link that comes up may bring word of a move before it counts as a way.
+    pub fn look_past_window<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        key: Key,
+        entry: &Entry,
+        has_new_routes: bool,
+    ) {
+        let may_have_shortcut = has_new_routes
+            && entry.role != Role::Note
+            && !addressing::shortcuts(cx, entry.to, entry.course.target).is_empty();
         self.inquire(cx, entry);
         if entry.marks.has_detoured()
-            || !is_barred(cx, entry, entry.course.target) && !awaits_window(cx, key, entry)
+            || !may_have_shortcut
+                && !is_barred(cx, entry, entry.course.target)
+                && !awaits_window(cx, key, entry)
         {
             return;
         }

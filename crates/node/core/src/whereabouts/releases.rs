@@ -29,7 +29,11 @@ pub fn end<D: Disk>(cx: &mut Context<D>, key: Key, id: BundleId, record: &Record
     let Some(entry) = cx.custody.index.get(key) else { return };
     if entry.role == Role::OwnMessage && is_held_up(cx, &entry) && cx.custody.is_for_repair(key) {
         for node in BTreeSet::from([entry.course.target, entry.to.home]) {
-            (node != cx.me).then(|| Address::of(node).send(cx, |to| Message::Needless(to, id)));
+            match node == cx.me {
+                true if node == entry.to.home => drop_needless(cx, Address::of(node), id),
+                true => {}
+                false => Address::of(node).send(cx, |to| Message::Needless(to, id)),
+            }
         }
     }
     if entry.role == Role::OwnMessage && entry.to.home.is_abroad() && cx.custody.is_for_repair(key) {
@@ -68,7 +72,10 @@ fn border_piers<D>(cx: &Context<D>) -> BTreeSet<NodeId> {
 
 fn is_held_up<D>(cx: &Context<D>, entry: &Entry) -> bool {
     let home = entry.to.home;
-    home != cx.me && !home.is_abroad() && (!cx.routes.reaches(home) || cx.routes.is_ailing(home))
+    // Another county hands back what it can't bring to its visitor.
+    let may_come_back = cx.directory.claimants(entry.to).any(|it| it.at.is_abroad());
+    !home.is_abroad()
+        && (may_come_back || home != cx.me && (!cx.routes.reaches(home) || cx.routes.is_ailing(home)))
 }
 
 /// Tells the node that the sender came here from, and their home.

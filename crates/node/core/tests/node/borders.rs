@@ -230,3 +230,52 @@ fn a_stick_carries_mail_between_a_cut_off_shelter_and_another_county() {
         assert_eq!(rig.apps[reader].deliveries().len(), 2, "from {from}");
     }
 }
+
+/// Eva and Hal live at the last node, and she shelters on the isle, which is the first.
+fn cut_off_isle(comes_first: bool) -> (Rig, [Resident; 2]) {
+    let mut rig = Rig::counties(region(&[64; 3], &[(0, 1, FIBER), (1, 2, WIFI), (0, 2, FIBER)]), "aab");
+    let hal = resident(&mut rig, 2, Some(2));
+    let early = comes_first.then(|| resident(&mut rig, 2, Some(0)));
+    rig.run_s(10);
+    [0, 2].into_iter().for_each(|link| rig.cut(link));
+    rig.run_s(120);
+    let eva = early.unwrap_or_else(|| resident(&mut rig, 2, Some(0)));
+    (rig, [hal, eva])
+}
+
+#[test]
+fn a_stick_passes_a_dead_border_and_tells_a_home_abroad_of_a_newcomer() {
+    let (mut rig, [hal, eva]) = cut_off_isle(false);
+    assert!(
+        !arrives(&mut rig, [eva, hal], Kind::Emergency) && !arrives(&mut rig, [hal, eva], Kind::Emergency)
+    );
+    for ([from, to], (reader, _)) in [([0, 1], hal), ([1, 0], eva)] {
+        crate::sticks::carry(&mut rig, from, to);
+        assert_eq!(rig.apps[reader].deliveries().len(), 1, "from {from}");
+    }
+}
+
+#[test]
+fn a_host_lists_no_emergency_that_its_visitor_has_got_at_home_or_by_stick() {
+    for goes_home in [true, false] {
+        let (mut rig, pair @ [(hal, _), (eva, home)]) = cut_off_isle(true);
+        let emergency = post(&mut rig, pair, Kind::Emergency, 100);
+        rig.run_s(100);
+        if goes_home {
+            let division = rig.division.as_ref().unwrap();
+            let (home, isle) = (division.seat(home).id, name(&rig, NodeId(0), 2));
+            rig.return_from_abroad(eva, home, isle);
+            rig.attach(eva, 2);
+        } else {
+            crate::sticks::carry(&mut rig, 1, 0);
+        }
+        rig.run_s(5);
+        assert!(!rig.apps[eva].deliveries().is_empty());
+        rig.release(hal, emergency.id());
+        for _ in 0..20 {
+            rig.run_s(90);
+            let now = rig.now;
+            assert_eq!(rig.node(1).stuck_emergency(now), None, "{goes_home}");
+        }
+    }
+}

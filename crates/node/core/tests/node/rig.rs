@@ -335,6 +335,12 @@ impl Rig {
         self.run_ms(50);
     }
 
+    /// From now on the app names its home and its last shelter as its own county does.
+    pub fn return_from_abroad(&mut self, app: usize, home: NodeId, shelter: NodeId) {
+        self.apps[app].home = home;
+        self.apps[app].note.iter_mut().for_each(|note| note.at = shelter);
+    }
+
     pub fn detach(&mut self, app: usize) {
         self.say(app, ToNode::Detach);
         self.apps[app].node = None;

@@ -7,7 +7,7 @@ use harbor_bundle::{Instant, Trail};
 use harbor_region::{Bond, NodeId};
 
 use super::chart::{Chart, NO_WAY};
-use crate::Router;
+use crate::{Hop, Router};
 
 /// Any of them may be what has failed, and each costs a spare.
 const MOST_DOORS: usize = 3;
@@ -111,6 +111,23 @@ impl Router {
 
     /// This county's nodes whose borders lead to a node abroad, by the chart alone. The nearest come first.
     pub fn border_nodes_towards(&mut self, target: NodeId) -> Vec<NodeId> {
+        let (hops, mut seen) = (self.border_hops_towards(target), BTreeSet::new());
+        hops.into_iter()
+            .map(|hop| self.graph().port(hop.from).node)
+            .filter(|&node| seen.insert(node))
+            .collect()
+    }
+
+    /// Whether IP reaches such a node, and goes on across its border.
+    pub fn has_link_towards(&mut self, target: NodeId) -> bool {
+        self.border_hops_towards(target).into_iter().any(|hop| {
+            !self.graph().is_metered(hop.from)
+                && self.topology.links.is_live(hop)
+                && self.reaches(self.graph().port(hop.from).node)
+        })
+    }
+
+    fn border_hops_towards(&mut self, target: NodeId) -> Vec<Hop> {
         let graph = self.graph().clone();
         let Some((chart, district)) = graph.chart.as_ref().and_then(|it| Some((it, it.district_of(target)?)))
         else {
@@ -121,12 +138,9 @@ impl Router {
         let mut gates = Vec::from_iter(distances.map(|it| it.from_gateways).zip(&chart.gates));
         gates.sort_by_key(|&(distance, _)| distance);
         let guests = gates.iter().filter(|it| it.0 != NO_WAY).flat_map(|(_, gate)| &gate.guests);
-        let ports = guests.flat_map(|&guest| graph.ports_of(guest)).flat_map(|&port| graph.neighbours(port));
-        let mut seen = BTreeSet::new();
-        ports
-            .map(|port| graph.port(port).node)
-            .filter(|&node| graph.plan.key(node).is_some() && seen.insert(node))
-            .collect()
+        let ports = guests.flat_map(|&guest| graph.ports_of(guest));
+        let hops = ports.flat_map(|&to| graph.neighbours(to).map(move |from| Hop { from, to }));
+        hops.filter(|hop| graph.plan.key(graph.port(hop.from).node).is_some()).collect()
     }
 
     /// The full name of one of this county's nodes, if it may stand in another part that a neighbour leads to.
