@@ -247,3 +247,10 @@ fn links_that_keep_flapping_do_not_multiply_a_backlog() {
     story.play_through(&mut backlog, 1200, &[]);
     assert!(backlog.1 < 2 * u64::from(TEXTS), "{} bundles waited", backlog.1);
 }
+
+#[test]
+#[should_panic(expected = "while links led to its recipient")]
+fn known_issue_no_mail_of_trial_303038_waits_beside_its_links() {
+    let verdict = Trial::draw(303_038).with(&[Harsh::SlowLinks]).script().check_waits();
+    verdict.unwrap_or_else(|failure| panic!("{failure}"));
+}
