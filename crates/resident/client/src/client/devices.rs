@@ -56,6 +56,11 @@ impl<S: Storage> Client<S> {
         self.profile.is_displaced
     }
 
+    /// Whether this attachment is the first since a restore, or since the identity was taken back.
+    pub fn is_taking_over(&self) -> bool {
+        self.link.rivalry.is_taking_over
+    }
+
     /// Uses the identity here again, in place of the other device, which has gone on without us as if this
     /// were its backup. Sending does it too. It attaches on the next link that opens.
     pub fn take_back_identity(&mut self, now: Instant) -> Result<(), Error> {

@@ -38,6 +38,9 @@ impl<S: Storage> Client<S> {
         for handle in self.book.handles() {
             self.with(handle, |client, conversation| {
                 client.drop_keys(conversation);
+                if conversation.contact.trust == Trust::Blocked {
+                    client.doubt_block(handle)?;
+                }
                 conversation.inbox.is_of_this_life = false;
                 let sending = &mut conversation.sending;
                 (sending.restore, sending.restored_at) = (Some(client.restore), Some(sending.count + 1));

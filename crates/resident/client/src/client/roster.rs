@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::Client;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Key, Secret, pair_secret};
-use crate::state::{Conversation, Table};
-use crate::{Card, Discard, Error, Event, Storage, Trust, wire};
+use crate::state::{Block, Blocked, Conversation, Table};
+use crate::{Card, Discard, Error, Event, Now, Storage, Trust, wire};
 
 /// The latest conversations, which are the likeliest to be missing from a backup.
 const MOST_ENTRIES: usize = 1024;
@@ -157,6 +157,32 @@ impl<S: Storage> Client<S> {
         };
         self.set_trust(now, &contact.card.key, trust)?;
         self.records.put(Table::BlockStamp, handle.into(), &stamp);
+        if contact.trust == Trust::Blocked && !entry.is_blocked {
+            self.backdate_unblock(handle.into(), Instant::ZERO + Duration::from_millis(stamp))?;
+        }
+        Ok(())
+    }
+
+    /// The block had ended by then. What it has discarded since the restore is unconfirmed, and will come again.
+    fn backdate_unblock(&mut self, row: u64, wall: Instant) -> Result<(), Error> {
+        let mut blocks: Vec<Block> = self.records.get_or_default(Table::Blocks, row)?;
+        if let Some(Block { began, ended, .. }) = blocks.last_mut() {
+            let lasted = (wall - began.wall).min(ended.wall - began.wall);
+            *ended = Now { wall: began.wall + lasted, steady: ended.steady.min(began.steady + lasted) };
+        }
+        self.records.put(Table::Blocks, row, &blocks);
+        if let Some(count) = self.records.find(Table::BlockedInBackup, row)? {
+            let mut discarded: Vec<Blocked> = self.records.get_or_default(Table::Blocked, row)?;
+            discarded.truncate(count);
+            self.records.put(Table::Blocked, row, &discarded);
+        }
+        Ok(())
+    }
+
+    /// For a contact who is blocked as the app is restored.
+    pub(super) fn doubt_block(&mut self, handle: u32) -> Result<(), Error> {
+        let discarded: Vec<Blocked> = self.records.get_or_default(Table::Blocked, handle.into())?;
+        self.records.put(Table::BlockedInBackup, handle.into(), &discarded.len());
         Ok(())
     }
 

@@ -85,6 +85,8 @@ pub enum Table {
     ReplacedBy,
     /// By handle, a stamp that rises with each block and unblock.
     BlockStamp,
+    /// By handle, how many discarded messages the latest restore's backup had.
+    BlockedInBackup,
     /// It has one row.
     Pass = 72,
 }

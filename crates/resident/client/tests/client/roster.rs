@@ -228,3 +228,24 @@ fn an_old_roster_brings_back_no_block_that_was_lifted() {
     world.restore(B, world.backup(B), true);
     assert_eq!(world.apps[B].contacts().unwrap()[0].trust, Trust::Accepted);
 }
+
+#[test]
+fn what_a_lifted_block_discards_before_the_roster_comes_is_shown_when_it_comes_again() {
+    let mut world = World::friends();
+    set_trust(&mut world, Trust::Blocked);
+    world.send(A, B, "in the block");
+    world.flush();
+    let backup = world.backup(B);
+    set_trust(&mut world, Trust::Accepted);
+    world.wait(secs(600));
+    world.send(A, B, "after it");
+    world.wait(secs(600));
+    let roster = std::mem::take(&mut world.deposits);
+    world.restore(B, backup, true);
+    world.calm(2);
+    world.deposits = roster;
+    world.restart(B);
+    world.calm(5);
+    assert_eq!(shown(&world), [b"after it"]);
+    assert!(!world.history(B).iter().any(|it| matches!(it, Event::MayBeFromBlock { .. })));
+}

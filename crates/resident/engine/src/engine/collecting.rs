@@ -32,7 +32,8 @@ impl Engine {
             return;
         }
         let is_all_here = unanswered as usize <= self.held.deliveries() && (waiting == 0 || unanswered > 0);
-        let is_done = is_all_here && !self.held.awaits_plan() || self.left.is_any();
+        let is_done =
+            is_all_here && !self.held.awaits_plan() && !self.held.awaits_roster() || self.left.is_any();
         self.held.collection = if is_done { Collection::Done } else { Collection::Open };
     }
 }

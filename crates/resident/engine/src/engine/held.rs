@@ -4,10 +4,11 @@
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
 //!
 //! A post that was written with no gateway waits in the same way for the texts that are there, which may remove a member.
+//! After a restore, messages wait for the roster, which says whom the lost device had blocked.
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Bulletin, ToApp};
+use harbor_bundle::app::{Bulletin, MAILED_DEPOSIT, ToApp};
 use harbor_bundle::{Call, Instant, Kind};
 
 use super::Engine;
@@ -19,12 +20,15 @@ const MAIL_WAIT: Duration = Duration::from_secs(10);
 /// A gateway hands over texts before files. Of its answers about the backlog since the latest text, the first may be
 /// from before our word on that text, and the second may go ahead of the next texts. After the third, only files are left.
 const QUIET_ANSWERS: u8 = 3;
+/// Over IP, the resident's last gateway has mailed its roster by then.
+const ROSTER_WAIT: Duration = Duration::from_secs(2);
 
 /// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
 #[derive(Default)]
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
     awaits_mail_until: Option<Instant>,
+    awaits_roster_until: Option<Instant>,
     answers_since_text: u8,
     packets: Vec<ToApp>,
     /// CAP files are applied to these once the gateway has given them all.
@@ -50,8 +54,12 @@ impl Held {
         self.awaits_plan_until.is_some()
     }
 
+    pub fn awaits_roster(&self) -> bool {
+        self.awaits_roster_until.is_some() && self.deliveries() > 0
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.awaits_plan_until.into_iter().chain(self.awaits_mail_until).min()
+        self.awaits_plan_until.into_iter().chain(self.awaits_mail_until).chain(self.awaits_roster_until).min()
     }
 }
 
@@ -69,6 +77,12 @@ impl Engine {
 
     /// Gives a packet to the client, now or when its time has come.
     pub(super) fn pass_to_client(&mut self, packet: ToApp) -> Result<(), Problem> {
+        // It may have to outbid a note of the lost device before it is attached, which takes a second proof.
+        if matches!(packet, ToApp::Attached | ToApp::LaterNote(_) | ToApp::WordOfNote { .. })
+            && self.client.as_ref().is_some_and(|client| client.is_taking_over())
+        {
+            self.held.awaits_roster_until = Some(self.now + ROSTER_WAIT);
+        }
         if packet == ToApp::Attached {
             self.held.await_plan(self.now);
             self.held.awaits_mail_until = self.has_unsealed_post(None).then(|| self.now + MAIL_WAIT);
@@ -98,6 +112,7 @@ impl Engine {
             self.apply_cap_to_latecomers()?;
         }
         self.held.awaits_plan_until.take_if(|until| *until <= self.now);
+        self.held.awaits_roster_until.take_if(|until| *until <= self.now);
         let has_texts = self.held.answers_since_text >= QUIET_ANSWERS && !self.held.awaits_plan();
         if self.held.awaits_mail_until.is_some_and(|until| until <= self.now || has_texts || self.collect()) {
             (self.held.awaits_mail_until, self.held.collection) = (None, Collection::Open);
@@ -119,7 +134,12 @@ impl Engine {
             }
             ToApp::Deliver(delivery) => {
                 let envelope = &delivery.envelope;
-                awaits_plan && harbor_client::is_about_calls(envelope)
+                let is_about_calls = harbor_client::is_about_calls(envelope);
+                let is_message = matches!(envelope.kind, Kind::Emergency | Kind::Normal | Kind::Bulk)
+                    && !is_about_calls
+                    && !envelope.sealed.starts_with(&MAILED_DEPOSIT);
+                awaits_plan && is_about_calls
+                    || is_message && self.held.awaits_roster_until.is_some()
                     || !self.shows_calls && Call::is_call(envelope.kind, &envelope.sealed)
             }
             _ => false,
