@@ -4,7 +4,7 @@ use bytes::Bytes;
 use harbor_bundle::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckIn, Part};
+use crate::{CheckIn, Part, Role};
 
 /// More than any app puts in one body.
 const MOST_PARTS: usize = 8;
@@ -70,6 +70,16 @@ impl Body {
 
     pub fn check_in(&self) -> Option<CheckIn> {
         self.parts().ok()?.into_iter().find_map(|it| if let Part::CheckIn(it) = it { Some(it) } else { None })
+    }
+
+    /// Any other body is returned as it is.
+    pub fn in_role(self, role: Role) -> Self {
+        let part = self.check_in().map(Part::CheckIn);
+        std::iter::repeat_n(part, role as usize).flatten().fold(self, Self::with)
+    }
+
+    pub fn role(&self) -> Role {
+        Role::of(&self.parts().unwrap_or_default())
     }
 
     pub fn has_words(&self) -> bool {

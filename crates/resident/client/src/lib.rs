@@ -46,7 +46,7 @@ pub use group::{
     Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, MOST_MEMBERS, Member, Post,
 };
 pub use identity::Identity;
-pub use part::{CheckIn, Part, PassedCard, Position};
+pub use part::{CheckIn, Part, PassedCard, Position, Role};
 pub use stats::{Discard, Purpose, Stats};
 pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes, file_records};
 pub use wire::check_parsers;

@@ -37,6 +37,26 @@ pub struct CheckIn {
     pub people: u8,
 }
 
+/// What a check-in is to a restored reader. Its part stands so many more times, as 0.5.0 can read that, and no new part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Plain,
+    /// Its sender knew of the restore, and has repeated each need that stands.
+    Whole,
+    /// It is such a repeat, whose words are no news.
+    Repeat,
+}
+
+impl Role {
+    pub fn of(parts: &[Part]) -> Self {
+        match parts.iter().filter(|part| matches!(part, Part::CheckIn(_))).count() {
+            0 | 1 => Self::Plain,
+            2 => Self::Whole,
+            _ => Self::Repeat,
+        }
+    }
+}
+
 /// In hundred-thousandths of a degree, which is about a metre. Its length is the same everywhere on Earth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

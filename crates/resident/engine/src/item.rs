@@ -1,6 +1,6 @@
 //! Between an [`Item`] or a name as the interface has it, and the part of a body that carries it.
 
-use harbor_client::{Body, CheckIn, Part, PassedCard, Position};
+use harbor_client::{CheckIn, Part, PassedCard, Position};
 
 use crate::api::{Degrees, Item, Problem};
 use crate::{card, words};
@@ -55,16 +55,6 @@ pub fn of_part(part: &Part) -> Option<Item> {
         }
         Part::Name(_) | Part::Group(_) => return None,
     })
-}
-
-/// A check-in is *whole* if its sender knew of its reader's restore, and has repeated each request that stands. It then
-/// has its part twice, as an app of 0.5.0 can read that, and no new part.
-pub fn make_whole(body: Body) -> Body {
-    body.check_in().map(Part::CheckIn).into_iter().fold(body, Body::with_if_it_fits)
-}
-
-pub fn is_whole(parts: &[Part]) -> bool {
-    parts.iter().filter(|part| matches!(part, Part::CheckIn(_))).count() > 1
 }
 
 /// As it is sent, and as it is shown whatever was sent.

@@ -9,15 +9,15 @@ use harbor_bundle::{BundleId, Class, Instant};
 use super::Client;
 use crate::state::{Conversation, Outgoing, Sealed, Sealing, Table};
 use crate::wire::Cancelled;
-use crate::{Body, Error, Event, MessageId, Storage};
+use crate::{Body, Error, Event, MessageId, Role, Storage};
 
 impl Body {
     /// A call for supplies is replaced only on its sender's word, and the word that ends one only by the same,
     /// and other words only by words.
     fn replaces(&self, earlier: &Self) -> bool {
         self.check_in().zip(earlier.check_in()).is_some_and(|(new, old)| {
-            let says_as_much =
-                new.replaces_need >= old.replaces_need && self.has_words() >= earlier.has_words();
+            let has_news = self.has_words() && self.role() != Role::Repeat;
+            let says_as_much = new.replaces_need >= old.replaces_need && has_news >= earlier.has_words();
             if old.needs_supplies { new.replaces_need } else { says_as_much }
         })
     }
@@ -54,6 +54,22 @@ impl<S: Storage> Client<S> {
                     Outgoing { is_accepted: false, is_expired: false, ..message },
                     &body,
                 )?;
+            }
+        }
+        self.with(later.handle, Self::announce_standing)
+    }
+
+    /// No message that is on its way is called replaced any more, unless a later one will replace it once that is saved.
+    fn announce_standing(&mut self, conversation: &mut Conversation) -> Result<(), Error> {
+        let handle = conversation.handle;
+        for (serial, message, Sealed { number, .. }) in
+            self.outbox.all_of(handle).filter(|it| !it.1.is_expired)
+        {
+            conversation.sending.note_standing(number, self.records.mark_sent(handle, number - 1)?);
+            if !message.is_accepted
+                && let Some((_, body)) = self.unsettled_text(serial)?
+            {
+                self.announce_replaced(conversation, number, &body)?;
             }
         }
         Ok(())
@@ -113,13 +129,14 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    /// For a message that is about to get its number. It tells its reader not to wait for those that it replaces.
+    /// For a message that no node has saved yet. It tells its reader not to wait for those that it replaces.
     pub(super) fn announce_replaced(
         &self,
         conversation: &mut Conversation,
+        number: u32,
         body: &Body,
     ) -> Result<(), Error> {
-        let earlier = self.outbox.all_of(conversation.handle).map(|(serial, ..)| serial);
+        let earlier = self.outbox.among(conversation.handle, 0..=number - 1).map(|(serial, ..)| serial);
         self.replaced_by(body, earlier)?.iter().for_each(|(_, it)| self.note_replaced(conversation, it));
         Ok(())
     }

@@ -261,11 +261,12 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);
         }
-        let had_too_many = conversation.sending.cancelled.len() > Cancelled::MOST;
+        let runs_before = conversation.sending.cancelled.len();
         conversation.sending.note_confirmed(run.last);
         // A message names only a few runs, so the rest may need one more.
+        let has_more_room = conversation.sending.cancelled.len() < runs_before;
         let is_untold = |(it, told_in): &(Cancelled, Option<u32>)| {
-            told_in.is_none() && (it.is_replaced || had_too_many && it.last < run.last)
+            told_in.is_none() && (it.is_replaced || has_more_room && it.last < conversation.sending.count)
         };
         if conversation.sending.cancelled.first().is_some_and(is_untold) {
             self.groups.owed_blanks.insert(conversation.contact.card.key);

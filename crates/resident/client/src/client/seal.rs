@@ -30,7 +30,7 @@ impl<S: Storage> Client<S> {
         let body: Body = self.records.get(Table::Body, serial)?;
         if message.sealed.is_none() {
             self.number_earlier_check_ins(now, conversation, serial)?;
-            self.announce_replaced(conversation, &body)?;
+            self.announce_replaced(conversation, conversation.sending.count + 1, &body)?;
         }
         let (kind, lifetime) = (message.class.kind(), message.lifetime);
         let (handle, number) =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Inbox;
 use crate::seal::{Alias, Key, Print, Ratchet, Secret};
-use crate::wire::{Cancelled, Horizon};
+use crate::wire::{Cancelled, Horizon, Mark};
 use crate::{Card, Contact};
 
 /// The gap of any further one stays pending until its expiry.
@@ -210,7 +210,23 @@ impl Sending {
         });
         self.cancelled.insert(0, (new, None));
         self.cancelled.truncate(MOST_CANCELLED);
-        // Later messages no longer tell of these, so their receipts prove nothing about them.
+        self.forget_telling_of_excess();
+    }
+
+    /// This message is on its way after all, so later ones no longer call it replaced.
+    pub fn note_standing(&mut self, number: u32, parent: Option<Mark>) {
+        let has_it = |(run, _): &(Cancelled, _)| run.is_replaced && (run.first..=run.last).contains(&number);
+        while let Some(index) = self.cancelled.iter().position(has_it) {
+            let (run, _) = self.cancelled[index];
+            let below = parent.map(|mark| Cancelled { last: number - 1, mark, ..run });
+            let parts = [Cancelled { first: number + 1, ..run }].into_iter().chain(below);
+            self.cancelled.splice(index..=index, parts.filter(|it| it.first <= it.last).map(|it| (it, None)));
+            self.forget_telling_of_excess();
+        }
+    }
+
+    /// Later messages no longer tell of these, so their receipts prove nothing about them.
+    fn forget_telling_of_excess(&mut self) {
         self.cancelled.iter_mut().skip(Cancelled::MOST).for_each(|(_, told_in)| *told_in = None);
     }
 

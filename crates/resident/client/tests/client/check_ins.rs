@@ -1,8 +1,11 @@
 //! Check-ins, and the other parts that a body may have.
 
+use std::collections::BTreeMap;
+
 use harbor_bundle::Class;
 use harbor_bundle::app::Outlook;
 use harbor_client::{Body, CheckIn, Draft, Event, MessageId, Part, Position};
+use rand::{RngExt, SeedableRng};
 
 use crate::world::{A, B, BUSY, World, secs};
 
@@ -204,4 +207,76 @@ fn replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives() {
     world.calm(2);
     let screen = world.screen(B, A);
     assert!(!screen.contains(&"?".into()), "a gap is shown: {screen:?}");
+}
+
+fn cancel(world: &mut World, id: MessageId) {
+    let bodies = BTreeMap::from_iter(world.history(A).iter().filter_map(|event| match event {
+        Event::Queued { draft, .. } => Some((draft.id, draft.body.clone())),
+        _ => None,
+    }));
+    world.apps[A].cancel_check_in(world.now, id, |id| bodies.get(&id).cloned()).expect("memory doesn't fail");
+    world.pump(A);
+}
+
+#[test]
+fn one_that_is_brought_back_is_awaited_again() {
+    let mut world = World::friends();
+    check_in(&mut world, SAFE, "first");
+    let mistake = check_in(&mut world, SAFE, "oops");
+    cancel(&mut world, mistake);
+    world.take_air();
+    world.send(A, B, "text");
+    world.flush();
+    assert_eq!(world.screen(B, A), ["?", "-", "text"]);
+}
+
+#[test]
+fn whatever_is_replaced_or_cancelled_the_rest_is_shown_in_order() {
+    for seed in (0..300).chain([5728]) {
+        let (mut world, rng) = (World::friends(), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        world.outlook = if rng.random() { BUSY } else { Outlook::Fast };
+        let mut sent = Vec::new();
+        for _ in 0..40 {
+            let words = format!("{:02}", sent.len());
+            match rng.random_range(0..12) {
+                0..4 => {
+                    let kind = CheckIn {
+                        needs_supplies: rng.random_bool(0.3),
+                        replaces_need: rng.random_bool(0.3),
+                        people: 0,
+                    };
+                    sent.push(check_in(&mut world, kind, &words));
+                }
+                4 => sent.push(world.send(A, B, &words)),
+                5 | 6 if !sent.is_empty() => {
+                    cancel(&mut world, sent[sent.len().saturating_sub(rng.random_range(1..4))])
+                }
+                7 | 8 => world.move_to(A, rng.random_bool(0.5).then_some(crate::world::HOME)),
+                9 => world.restart(A),
+                _ if world.air.is_empty() || world.at[A].is_none() => {}
+                _ => {
+                    let parcel = world.air.remove(rng.random_range(0..world.air.len()));
+                    world.hand(world.recipient(&parcel), &parcel);
+                    world.air.retain(|_| rng.random_bool(0.7));
+                }
+            }
+        }
+        world.outlook = Outlook::Fast;
+        world.move_to(A, Some(crate::world::HOME));
+        world.send(A, B, "last");
+        world.calm(10);
+        let screen = world.screen(B, A);
+        let is_sound =
+            screen.iter().filter(|it| *it != "-").is_sorted_by(|a, b| a < b) && !screen.contains(&"?".into());
+        assert!(is_sound && !world.was_warned(B), "seed {seed}: {screen:?}");
+        for (place, sent) in sent.into_iter().enumerate() {
+            let is_given_up = world.history(A).iter().rev().find_map(|event| match *event {
+                Event::Replaced { id } | Event::Cancelled { id } if id == sent => Some(true),
+                Event::Revived { id } if id == sent => Some(false),
+                _ => None,
+            });
+            let is_shown = screen.contains(&format!("{place:02}")) && world.is_delivered(A, sent);
+            assert!(is_shown || is_given_up == Some(true), "seed {seed}: {place} is not in {screen:?}");
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_client::MessageId;
+use harbor_client::{MessageId, Role};
 
 use super::Engine;
 use super::sending::pack;
@@ -104,8 +104,10 @@ impl Engine {
         if let (_, Item::CheckIn { replaces_need, .. }, _) = &mut all[0] {
             *replaces_need |= ends_needs;
         }
+        let role = if is_whole { Role::Whole } else { Role::Plain };
         all.into_iter().try_for_each(|(its_label, item, words)| {
-            self.write(contact, to, its_label, &Content::Item { item, words }, is_whole && its_label == label)
+            let role = if its_label == label { role } else { Role::Repeat };
+            self.write(contact, to, its_label, &Content::Item { item, words }, role)
         })
     }
 
@@ -120,11 +122,13 @@ impl Engine {
         let mut needs: Vec<Message> =
             written.needs.iter().filter_map(|&id| store.tiding(id).transpose()).collect::<Result<_, _>>()?;
         let (has_had_needs, restored_ms) = (end.is_some() || !needs.is_empty(), store.own_restore_ms()?);
-        if restored_ms.is_none() || end.map(|it| it.at_ms) > restored_ms {
-            needs.retain(|it| !matches!(it.state, State::Cancelled | State::Replaced));
+        needs.retain(|it| !matches!(it.state, State::Cancelled | State::Replaced));
+        let husks = store.husks(key)?;
+        let has_all_words = needs.extract_if(.., |it| husks.contains(&it.id)).count() == 0;
+        if has_all_words && (restored_ms.is_none() || end.map(|it| it.at_ms) > restored_ms) {
             return Ok(Restatement { ends_needs: has_had_needs, needs, is_whole: true });
         }
-        // Our own restore may have undone a need, or the end of one that the backup has.
+        // The reader may know more than we do: words that we have erased, or what our own restore has undone.
         needs.retain(|it| {
             it.state == State::Delivered && Some(it.at_ms) > restored_ms && under_way.check_in <= lost_up_to
         });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_client::{Body, Card, Draft, Part};
+use harbor_client::{Body, Card, Draft, Part, Role};
 
 use super::Engine;
 use crate::api::{Base64, Cause, Content, Item, Label, Message, Party, Problem, State, Trust};
@@ -29,7 +29,9 @@ impl Engine {
                 _ if let Content::Item { item: item @ Item::CheckIn { .. }, words } = content => {
                     self.check_in((contact, &known), label, (item, words))?
                 }
-                Party::Person | Party::Unidentified => self.write(contact, &known, label, content, false)?,
+                Party::Person | Party::Unidentified => {
+                    self.write(contact, &known, label, content, Role::Plain)?
+                }
             }
             let now = self.now;
             self.resident()?.0.drive(now)?;
@@ -43,7 +45,7 @@ impl Engine {
         known: &Known,
         label: Label,
         content: &Content,
-        is_whole: bool,
+        role: Role,
     ) -> Result<(), Problem> {
         let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
         let (to, body, now) = (known.card, pack(content, is_urgent && known.is_walk_up)?, self.now);
@@ -59,7 +61,7 @@ impl Engine {
             self.ensure_consent(known)?;
         }
         self.take_back_identity()?;
-        let body = self.with_own_name(to, if is_whole { item::make_whole(body) } else { body })?;
+        let body = self.with_own_name(to, body.in_role(role))?;
         let draft = Draft { id: label.into(), to, body, lifetime: self.viewer()?.1.plan.region.lifetime() };
         let (client, _) = self.resident()?;
         client.send(now, draft)?;

@@ -1,7 +1,7 @@
 //! The items that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{CheckIn, Event, Part};
+use harbor_client::{CheckIn, Event, Part, Role};
 
 use super::{Known, Revisions, Spelt, Store};
 use crate::api::{Degrees, Directions, Item, Message};
@@ -23,7 +23,10 @@ impl Store {
             let sql =
                 "UPDATE contact SET is_from_backup = 0 FROM message WHERE id = ? AND key = message.contact
                 AND is_from_backup AND (? OR ? AND restored_at_ms IS NULL)";
-            self.run(sql, (id, item::is_whole(parts), replaces_need))?;
+            self.run(
+                sql,
+                (id, Role::of(parts) == Role::Whole, replaces_need && Role::of(parts) == Role::Plain),
+            )?;
         }
         self.run("UPDATE message SET item = ?2 WHERE id = ?1", (id, Spelt(item))).and(Ok(true))
     }

@@ -114,6 +114,11 @@ impl Store {
         }))
     }
 
+    pub fn husks(&self, key: &ResidentKey) -> rusqlite::Result<Vec<i64>> {
+        let sql = "SELECT id FROM message INDEXED BY message_husk WHERE contact = ? AND husk IS NOT NULL";
+        self.rows(sql, [hex::encode(key.0)], |row| row.get(0))
+    }
+
     /// The lines of this sender that must leave a husk. It lets go of any other husks of theirs.
     pub(super) fn review_husks(&self, key: &ResidentKey) -> rusqlite::Result<Vec<i64>> {
         let mut ids = Vec::new();

@@ -293,3 +293,34 @@ fn his_own_restore_ends_no_need_that_his_backup_lacks() {
     street.send_item(BEN, "Ana", SAFE, "");
     assert_eq!(needs(&mut street), json!(["insulin"]));
 }
+
+#[test]
+fn a_need_whose_words_he_has_erased_keeps_them_for_a_restored_reader() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    clear(&mut street, BEN, "Ana");
+    let backup = street.back_up(ANA);
+    street.restore(ANA, backup);
+    street.start(ANA);
+    street.run_s(30);
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert_eq!(needs(&mut street), json!(["insulin"]));
+}
+
+#[test]
+fn a_repeated_need_replaces_no_words() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    street.leave(BEN);
+    let backup = street.back_up(ANA);
+    street.restore(ANA, backup);
+    street.start(ANA);
+    street.run_s(5);
+    street.leave(ANA);
+    street.send_item(BEN, "Ana", SAFE, "At school");
+    street.start(BEN);
+    street.run_s(5);
+    street.send_item(BEN, "Ana", SAFE, "");
+    let lines = street.lines_with(BEN, "Ana");
+    assert_eq!(lines.iter().filter(|it| it.state == State::Saved).count(), 3);
+}
