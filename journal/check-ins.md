@@ -30,6 +30,26 @@ It reuses the way that a message names cancelled ones, with the spare bit above 
 - The first rule let a bare "I'm safe" replace "I no longer need supplies". Its reader would then have seen the need for good.
 - **Send again** on an old check-in would date it anew, and it would outrank a later one. It opens the dialog instead.
 
+## Bringing a replaced one back
+
+A cancelled check-in brings back those that it replaced. As first built, one that had been replaced as a draft took the next number, and the engine guessed whether that would do harm. Testers found five ways in which it did: it stood below later words, ended a later need, and looked like a fork.
+
+| option | why not, or why |
+| --- | --- |
+| Bring a draft back only if nothing later has a number | In plain use, neither check-in would go |
+| Seal and submit every draft, and release it when the next is saved | Each press could reach the air |
+| **The draft takes a number, with no envelope, when a later message does** | Built. It is then like any replaced check-in, and the engine only supplies the words |
+
+The first two were only reckoned. The cost is that of naming a replaced run, about 6 bytes on each message until one is confirmed, which a replaced draft did not have before.
+
+## A restored reader
+
+Her backup may lack a need, or the end of one. Repeating the needs alone doubled some and ended none. So the first check-in after his app hears of her restore ends all earlier needs, and those that stand are said again, in one commit.
+
+- It says that it is whole by having its part twice, and a repeat has it three times. A new kind of part would have made it unreadable to 0.5.0. A mark for "a need stands" would have shown in the length.
+- An app that was itself restored may have forgotten a need that she has. It ends none until its resident has, and her row stays in doubt.
+- An app that is put back unnoticed can't know that, and may end a need that it has forgotten. The request stays in her conversation.
+
 ## Names
 
 The engine adds the name to each message until something has come back, as any of them may be the first to arrive, or be replaced. That costs its length and 3 bytes, on an introduction of 88, and nothing afterwards.

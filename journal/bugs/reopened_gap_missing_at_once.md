@@ -8,6 +8,6 @@ Found by [the fault simulator](../fault-simulator.md), in trial 120000187 with `
 
 **Fix.** A gap that is opened for another message's parent keeps the expiry of the gap that had stood for it.
 
-**What is left.** That expiry may itself be from the other life, so it can be early if that life gave its messages shorter lifetimes. The message is still shown if it comes.
+**A second fix.** That expiry could itself be from the other life, and was early if that life gave its messages shorter lifetimes. A gap that may stand for both lives now lasts as long as either says, and neither life's word shortens it. `a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` plays all 24 orders of its story.
 
 **Test.** The shrunk trial is among those of `the_trials_that_once_stranded_mail_pass`.

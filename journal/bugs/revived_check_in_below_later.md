@@ -9,4 +9,6 @@
 - **Cause (read):** `Client::cancel_check_in` (`resident/client/src/client/check_ins.rs`) revives a draft that never had a number, so it gets the next one. The engine's `cancel_check_in` (`engine/family.rs`) leaves the cancelled one out of `is_outdated`, though that had set out.
 - **Repeats:** 2 of 2. The control passes. **0.5.0 passes: a regression**, as it revived nothing.
 
-**It is open,** and no fix has been tried. Its script, `revived_check_in_below_later`, is expected to fail.
+**Fix.** A replaced draft [takes its number when a later message does](../check-ins.md#bringing-a-replaced-one-back), so it always comes back in its own place.
+
+**Tests.** `a_check_in_that_was_replaced_as_a_draft_keeps_its_place_however_late_it_is_brought_back`, `whatever_is_replaced_or_cancelled_the_rest_is_shown_in_order`, and the script of this name.

@@ -9,4 +9,6 @@
 - **Cause (inferred):** `Client::revive` (`resident/client/src/client/check_ins.rs`) keeps a draft's old `naming`, so it is sealed with a later number and an earlier mark. The reader's log (`log/withdrawing.rs`, `Log::withdraw`) then finds a fork once a later check-in names it as replaced. It needs a message after the cancelled one.
 - **Repeats:** 2 of 2, 12 of 12 variants, and once in a load run. The control passes. **0.5.0 passes: a regression.**
 
-**It is open,** and no fix has been tried. Its script, `revived_check_in_fakes_restore`, is expected to fail.
+**Fix.** A replaced draft [takes its number when a later message does](../check-ins.md#bringing-a-replaced-one-back), so it always comes back in its own place.
+
+**Tests.** `a_check_in_that_was_replaced_as_a_draft_keeps_its_place_however_late_it_is_brought_back`, `whatever_is_replaced_or_cancelled_the_rest_is_shown_in_order`, and the script of this name.
