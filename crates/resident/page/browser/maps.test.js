@@ -37,10 +37,12 @@ async function assertZoomsAndFinds(page) {
   assert.equal(Math.round((await width()) / whole), 4);
 
   const table = page.getByRole("region", { name: "Table of nodes" });
-  const href = await table.getByRole("link").last().getAttribute("href");
-  const ring = page.locator(`${href} .found`);
-  // A live table may have been sorted again meanwhile.
-  await table.locator(`a[href="${href}"]`).click();
+  // A live table may be sorted again under the pointer, so only the click tells which name it met.
+  await page.evaluate(() =>
+    addEventListener("click", ({ target }) => (document.documentElement.dataset.clicked = Object(target).hash)),
+  );
+  await table.getByRole("link").last().click();
+  const ring = page.locator(`${await page.locator("html").getAttribute("data-clicked")} .found`);
   await ring.waitFor({ state: "visible" });
   const [box, window] = [await ring.boundingBox(), page.viewportSize()];
   assert(box && window && box.x > 0 && box.y > 0 && box.x < window.width && box.y < window.height, JSON.stringify(box));

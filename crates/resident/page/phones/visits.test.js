@@ -332,6 +332,7 @@ test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_regio
     const blocks = (await result(indexedDB.open("harbor"))).transaction("blocks").objectStore("blocks");
     return new Blob(await result(blocks.getAll())).text();
   });
+  await ana.page.close();
   assert(!stored.includes("Anastasia"), "code from the host's address has read her store");
 });
 

@@ -280,7 +280,7 @@ is_default: boolean, };
 /**
  * A way to call for help through a gateway in reach that the app's plan doesn't vouch for.
  */
-export type Detour = { "by": "visit", network: string, name: string, has_treaty: boolean, } | { "by": "page", address: string, 
+export type Detour = { "by": "visit", network: string, name: string, has_treaty: boolean, } | { "by": "page", address: string,
 /**
  * Otherwise a call must be written again there.
  */
