@@ -10,4 +10,4 @@
 
 **Test.** The script of this name.
 
-**Left.** A mirror that is the only one, or that other mail has filled, still can't send such a file on. It hands it back to its ward, or shows it to an app that is attached there.
+A mirror that is the only one now [sends such a file on from memory](own_videos_block_each_other.md).

@@ -10,4 +10,4 @@
 
 **Test.** `videos_that_fill_half_a_gateway_outlive_it` in `crates/node/core/tests/node/mirrors/second_copies.rs`, and the script of this name.
 
-**Left.** Below about 44 kbit/s a large file went only to the second folder, until [pieces were sliced](text_copy_behind_video_copy.md). A mirror that has no room for a file twice can hand it back or show it to an app that is attached there, and can't send it on.
+**Left.** Below about 44 kbit/s a large file went only to the second folder, until [pieces were sliced](text_copy_behind_video_copy.md). A mirror that has no room for a file twice [sends it on from memory](own_videos_block_each_other.md).

@@ -27,6 +27,7 @@ pub struct Args {
     /// takers (dispatchers take calls), borders (several counties). Those two are not in the default, as each takes
     /// other cases out of a trial. Nor is slow-links (with hundreds of residents), which takes long, nor splits
     /// (a county in two parts), travellers (who call from abroad) or waits (checks that mail takes open links).
+    /// Nor are full-stores, large-files, quotas (which plans change), or the checks accounts and second-disks.
     /// With no list, add none
     #[arg(long, value_name = "KINDS", value_delimiter = ',', num_args = 0.., default_value = "clocks,restores,callers,disks,pockets,crowds,check-ins,groups")]
     with: Vec<Harsh>,

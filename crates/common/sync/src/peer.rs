@@ -37,6 +37,8 @@ pub struct Peer<Name> {
     /// The latest batch of each row that is not yet acknowledged.
     sent: BTreeMap<Name, u64>,
     under_way: BTreeMap<u64, Batch<Name>>,
+    /// Whether the other side can put slices together.
+    pub takes_slices: bool,
     leaving: Option<Leaving<Name>>,
     arriving: Arriving,
     /// A whole row of bulk has gone unanswered. That its slices are taken again doesn't show that it will be.
@@ -84,6 +86,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             lacking: BTreeSet::new(),
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
+            takes_slices: true,
             leaving: None,
             arriving: Arriving::default(),
             is_bulk_declined: false,
@@ -286,7 +289,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         let mut leaving = match self.leaving.take_if(|leaving| leaving.name == name) {
             Some(leaving) => leaving,
             None => match table.value(name) {
-                Some(value) if value.len() > self.pace.message_bytes => {
+                Some(value) if self.takes_slices && value.len() > self.pace.message_bytes => {
                     Leaving::new(name, self.last_number, value)
                 }
                 value => {

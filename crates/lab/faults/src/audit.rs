@@ -12,12 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::app::{ReceiptPrint, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Call, Envelope, Kind, Mailbox};
-use harbor_node::{bundles_on, mirrored_bundles};
+use harbor_node::{Books, bundles_on, mirrored_bundles};
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::MessageId;
 use harbor_sim::{Status, Tap};
 use harbor_store::{Key, MemoryDisk};
 
+use crate::accounts::Accounts;
 use crate::second_disk::SecondDisks;
 use crate::trail::Trail;
 
@@ -51,6 +52,7 @@ pub struct Audit<'a> {
     has_changed: bool,
     lapse: Option<Lapse>,
     pub(crate) second_disks: SecondDisks<'a>,
+    pub(crate) accounts: Accounts,
 }
 
 /// The first moment at which no disk was sure to hold a bundle.
@@ -104,6 +106,7 @@ impl<'a> Audit<'a> {
             has_changed: false,
             lapse: None,
             second_disks: SecondDisks::new(region),
+            accounts: Accounts::default(),
         }
     }
 
@@ -330,6 +333,14 @@ impl Tap for Audit<'_> {
 
     fn status(&mut self, at: Duration, node: NodeId, status: &Status) {
         self.second_disks.look(at, node, status);
+    }
+
+    fn wants_books(&self, at: Duration, node: NodeId) -> bool {
+        self.accounts.wants_look(at, node)
+    }
+
+    fn books(&mut self, at: Duration, node: NodeId, books: &Books) {
+        self.accounts.look(at, node, books);
     }
 
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {

@@ -24,8 +24,7 @@ const TEXTS: [&str; 2] = [
 /// `desks` are those that neither leave for good nor forget, so that what they issue must arrive. The plans revoke
 /// nobody, and still restart every radio and router in the middle of the faults.
 pub(crate) fn draw(dice: &mut Dice, region: &Region, desks: &[ResidentId], storm: Duration) -> Vec<Step> {
-    let has_room = region.channels.iter().all(|channel| channel.frame_bytes >= LEAST_FRAME_BYTES);
-    if desks.is_empty() || !has_room || !dice.chance(SHARE) {
+    if desks.is_empty() || !can_spread(region) || !dice.chance(SHARE) {
         return Vec::new();
     }
     let step = |number| {
@@ -37,6 +36,10 @@ pub(crate) fn draw(dice: &mut Dice, region: &Region, desks: &[ResidentId], storm
         Step { at: dice.time(storm), action }
     };
     (0..4).map(step).collect()
+}
+
+pub(crate) fn can_spread(region: &Region) -> bool {
+    region.channels.iter().all(|channel| channel.frame_bytes >= LEAST_FRAME_BYTES)
 }
 
 /// By the end of the calm, every resident who is still there has seen each alert, and every node has the last plan.

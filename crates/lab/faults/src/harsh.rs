@@ -60,6 +60,17 @@ pub enum Harsh {
     Splits,
     /// As `Borders`, and those who cross one still call.
     Travellers,
+    /// It draws nothing, and checks that accounts equal a recount, which justifies each refusal for quota.
+    ///
+    /// It and the next three are off by default, so that seeds keep their stories. Turn them on after a change to custody or
+    /// admission. See journal/checks/accounts.md.
+    Accounts = 48,
+    /// Mail for absent residents fills some stores to 40 to 80%.
+    FullStores,
+    /// Files of up to half a store.
+    LargeFiles,
+    /// Plans lower the nodes' quotas during the faults, and a last one restores them.
+    Quotas,
 }
 
 impl std::str::FromStr for Harsh {
@@ -80,10 +91,14 @@ impl std::str::FromStr for Harsh {
             "borders" => Ok(Self::Borders),
             "splits" => Ok(Self::Splits),
             "travellers" => Ok(Self::Travellers),
+            "accounts" => Ok(Self::Accounts),
+            "full-stores" => Ok(Self::FullStores),
+            "large-files" => Ok(Self::LargeFiles),
+            "quotas" => Ok(Self::Quotas),
             "waits" => Ok(Self::Waits),
             "slow-links" => Ok(Self::SlowLinks),
             _ => Err(
-                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks, waits, splits, travellers or borders",
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks, accounts, full-stores, large-files, quotas, waits, splits, travellers or borders",
             ),
         }
     }

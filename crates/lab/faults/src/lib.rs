@@ -8,16 +8,19 @@
 //! | `mishaps` | Draws the faults |
 //! | `harsh` | Draws the faults that can be left out of a trial |
 //! | `roaming` | Draws the phones that come and go, and the crowds |
+//! | `pressure` | Draws full stores and large files |
 //! | `borders` | Deals the region out among counties |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
+//! | `accounts` | Checks the nodes' accounts and refusals against a recount |
 //! | `trail` | What the audit saw befall each bundle |
 //! | `waits` | Checks that mail takes the links that are open, outside the `spells` of their faults |
 //! | `trial` | Joins those into a scenario, adds the calm, and shrinks a failure |
 //! | `script` | Plays, saves and loads such a scenario |
 //! | `verdict` | Judges the history: the checker's promises, and then liveness |
 
+mod accounts;
 mod audit;
 mod borders;
 mod bulletins;
@@ -27,6 +30,7 @@ mod families;
 mod forger;
 mod harsh;
 mod mishaps;
+mod pressure;
 mod roaming;
 mod script;
 mod second_disk;

@@ -49,6 +49,11 @@ pub struct Settings {
     pub checks_second_disks: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_waits: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_accounts: bool,
+    /// For each plan in turn, the nodes' quotas as a percentage of their first. Later plans have all of that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quota_percents: Vec<u8>,
 }
 
 /// A step of the wall clock on the device of the resident with this number.
@@ -70,6 +75,7 @@ impl Settings {
         Options {
             devices: Devices {
                 clock_steps: self.device_clocks.iter().map(step).collect(),
+                quota_percents: self.quota_percents.clone(),
                 untold: self.untold.iter().copied().map(ResidentId).collect(),
             },
             seed: self.seed,
@@ -134,12 +140,16 @@ impl Script {
             None => Box::new(()),
         };
         let mut audit = Audit::new(&mut *forger, &scenario.region);
+        audit.accounts.is_on = self.settings.checks_accounts;
         let options = self.settings.options();
         let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &options, &mut audit));
         let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
         if let Some(Lapse { at, node, bundle }) = audit.lapse() {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
+        }
+        if let Some((at, node, what)) = &audit.accounts.fault {
+            return Err(Failure::Broken(format!("at {at:?}, {} {what}", scenario.region.node(*node).name)));
         }
         let lapse = audit.second_disks.lapse.filter(|_| self.settings.checks_second_disks);
         let pass = judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices)?;

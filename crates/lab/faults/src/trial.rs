@@ -9,6 +9,7 @@ use crate::calls::{self, Dispatch};
 use crate::dice::Dice;
 use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
+use crate::pressure::{self, Pair};
 use crate::script::CALM;
 use crate::{Failure, Pass, Script, Settings, Target, borders, families, roaming, terrain, traffic};
 
@@ -70,6 +71,8 @@ impl Trial {
             untold: Vec::new(),
             checks_second_disks: false,
             checks_waits: false,
+            checks_accounts: false,
+            quota_percents: Vec::new(),
             device_clocks: Vec::new(),
             lost_duty_records: {
                 let share = dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]);
@@ -119,6 +122,8 @@ impl Trial {
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
                 Harsh::Borders | Harsh::Splits | Harsh::Travellers => {}
+                Harsh::Accounts => self.settings.checks_accounts = true,
+                Harsh::FullStores | Harsh::LargeFiles | Harsh::Quotas => {}
                 Harsh::Waits => self.settings.checks_waits = true,
                 Harsh::SlowLinks => self.slow_down(dice),
                 Harsh::SecondDisks => self.settings.checks_second_disks = true,
@@ -135,9 +140,24 @@ impl Trial {
                 Harsh::UntoldRestores | Harsh::LostCallers | Harsh::Pockets | Harsh::Crowds => {}
             }
         }
+        let scars = Scars::of(&self.episodes);
+        if kinds.contains(&Harsh::FullStores) {
+            let pairs = pressure::fill_stores(&mut dice_for(Harsh::FullStores), &mut self.region, &scars);
+            self.add_pairs(pairs);
+        }
+        if kinds.contains(&Harsh::LargeFiles) {
+            self.add_pairs(pressure::large_files(
+                &mut dice_for(Harsh::LargeFiles),
+                &self.region,
+                &scars,
+                storm,
+            ));
+        }
         // Borders leave out what the other kinds have drawn, if it can't cross them.
         if kinds.iter().any(|kind| matches!(kind, Harsh::Borders | Harsh::Splits | Harsh::Travellers)) {
             self.divide(&mut dice_for(Harsh::Borders), kinds);
+        } else if kinds.contains(&Harsh::Quotas) && crate::bulletins::can_spread(&self.region) {
+            self.change_quotas(&mut dice_for(Harsh::Quotas));
         }
         self
     }
@@ -178,6 +198,28 @@ impl Trial {
     fn add(&mut self, steps: Vec<Step>) {
         self.episodes
             .extend(steps.into_iter().map(|step| Episode { steps: vec![step], ..Episode::default() }));
+    }
+
+    fn add_resident(&mut self, role: &str, home: NodeId) -> ResidentId {
+        let id = ResidentId(self.residents.len() as u32);
+        self.refuges.push([home].into_iter().chain(self.region.node_ids()).collect());
+        self.residents.push(Resident { name: format!("{role}-{}", id.0), home });
+        id
+    }
+
+    fn add_pairs(&mut self, pairs: Vec<Pair>) {
+        for pair in pairs {
+            let steps = pair.steps(pair.homes.map(|home| self.add_resident("hoarder", home)));
+            self.episodes.push(Episode { steps, ..Episode::default() });
+        }
+    }
+
+    fn change_quotas(&mut self, dice: &mut Dice) {
+        let from = self.add_resident("operator", dice.pick(&traffic::homes(&self.region)));
+        let publish = |at| Step { at, action: Action::Publish { from, revoke: Vec::new() } };
+        let steps = [dice.time(self.storm), dice.time(self.storm), self.storm].map(publish).into();
+        self.episodes.push(Episode { steps, ..Episode::default() });
+        self.settings.quota_percents = (0..6).map(|_| dice.pick(&[50, 75, 100])).collect();
     }
 
     fn pocket(&mut self, dice: &mut Dice, owners: &[ResidentId]) {
@@ -234,6 +276,9 @@ impl Trial {
         let calm = self.calm(&steps).into_iter().map(|action| Step { at: self.storm, action });
         steps.extend(calm.chain([Step { at: self.storm + CALM, action: Action::End }]));
         steps.sort_by_key(|step| step.at);
+        let mut settings = self.settings.clone();
+        let plans = steps.iter().filter(|step| matches!(step.action, Action::Publish { .. })).count();
+        settings.quota_percents.truncate(plans.saturating_sub(1));
         let mut scenario =
             Scenario::new(self.region.clone(), self.residents.clone(), self.contacts.clone(), steps);
         Dispatch {
@@ -243,7 +288,7 @@ impl Trial {
             onlookers: scenario.onlookers,
         } = self.dispatch.clone();
         scenario.counties.clone_from(&self.counties);
-        Script { scenario, settings: self.settings.clone() }
+        Script { scenario, settings }
     }
 
     pub fn play(&self) -> Result<Pass, Failure> {

@@ -272,6 +272,10 @@ impl Host {
         self.process.as_ref().map(|process| process.node.own_status(process.clock(now)))
     }
 
+    pub(crate) fn read_books(&mut self) -> Option<harbor_stack::Books> {
+        self.process.as_mut().map(|process| process.node.read_books())
+    }
+
     pub(crate) fn status(&self, now: Instant) -> Option<Status> {
         self.process.as_ref().map(|process| process.node.status(process.clock(now)))
     }

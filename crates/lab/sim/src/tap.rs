@@ -67,6 +67,13 @@ pub trait Tap {
         false
     }
 
+    /// The same for `books`.
+    fn wants_books(&self, at: Duration, node: NodeId) -> bool {
+        false
+    }
+
+    fn books(&mut self, at: Duration, node: NodeId, books: &harbor_stack::Books) {}
+
     /// This disk is about to be corrupted, wiped or rolled back.
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {}
 

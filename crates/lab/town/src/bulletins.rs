@@ -24,11 +24,21 @@ impl Bulletins {
     }
 
     /// Signs a county's next plan, as its operator would. Of the nodes, it revokes those that it has.
-    pub fn sign_plan(&self, division: &Division, part: usize, revoked: &[NodeId]) -> Bytes {
-        let Part { operator, nodes, .. } = &division.parts[part];
+    pub fn sign_plan(
+        &self,
+        division: &Division,
+        part: usize,
+        revoked: &[NodeId],
+        quota_percents: &[u8],
+    ) -> Bytes {
+        let Part { operator, nodes, plan: first, .. } = &division.parts[part];
         let mut latest = self.latest_plans[part].write().unwrap_or_else(PoisonError::into_inner);
         let mut region = latest.region.clone();
         region.nodes.iter_mut().zip(nodes).for_each(|(node, whole)| node.revoked |= revoked.contains(whole));
+        let percent = quota_percents.get((latest.serial - first.serial) as usize).copied().unwrap_or(100);
+        for (node, planned) in region.nodes.iter_mut().zip(&first.region.nodes) {
+            node.storage_bytes = planned.storage_bytes * u64::from(percent) / 100;
+        }
         let keys = region.node_ids().map(|node| latest.key(node).copied()).collect();
         let mut plan = Plan::new(region, keys);
         plan.serial = latest.serial + 1;

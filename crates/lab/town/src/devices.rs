@@ -16,6 +16,8 @@ pub struct Devices {
     pub clock_steps: Vec<ClockStep>,
     /// These apps are not told that they come from a backup.
     pub untold: Vec<ResidentId>,
+    /// For each plan that the operator signs, the nodes' quotas as a percentage of their first. Later plans have all of that.
+    pub quota_percents: Vec<u8>,
 }
 
 /// A device's wall clock is set.

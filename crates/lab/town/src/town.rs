@@ -48,6 +48,7 @@ pub struct Town {
     now: Instant,
     clocks: Option<Clocks>,
     untold: Vec<ResidentId>,
+    quota_percents: Vec<u8>,
     rng: ChaCha8Rng,
     packets: VecDeque<(NodeId, Packet<ToNode>)>,
     notes: VecDeque<Note>,
@@ -88,6 +89,7 @@ impl Town {
             now,
             clocks: None,
             untold: Vec::new(),
+            quota_percents: Vec::new(),
             rng: ChaCha8Rng::from_seed(rng.random()),
             packets: VecDeque::new(),
             notes: VecDeque::new(),
@@ -108,7 +110,7 @@ impl Town {
 
     /// Call before any link opens. The clocks' steps count from `zero`.
     pub fn set_devices(&mut self, devices: Devices, zero: Instant) -> Result<(), Error> {
-        self.untold = devices.untold;
+        (self.untold, self.quota_percents) = (devices.untold, devices.quota_percents);
         if devices.clock_steps.is_empty() {
             return Ok(());
         }
@@ -214,7 +216,12 @@ impl Town {
                 self.directory.announce(issued);
             }
             Task::Publish(revoke) => {
-                let signed = self.directory.bulletins.sign_plan(&self.division, self.county_of(app), &revoke);
+                let signed = self.directory.bulletins.sign_plan(
+                    &self.division,
+                    self.county_of(app),
+                    &revoke,
+                    &self.quota_percents,
+                );
                 self.apps[app].published = Some(signed);
                 self.offer_plan(app);
             }

@@ -1,5 +1,7 @@
 //! What the node lends to each of its parts for a turn.
 
+use std::time::Duration;
+
 use harbor_bundle::{Bundle, Instant, Lane, Mailbox};
 use harbor_region::NodeId;
 use harbor_routing::{Journey, Router};
@@ -11,6 +13,11 @@ use crate::mirror::ties::Ties;
 use crate::status::Tally;
 use crate::upkeep::Changes;
 use crate::whereabouts::{Claimant, Directory};
+
+/// A file that is refused for this long waits for more than its turn. By air a needless copy is dear, so there it waits for this
+/// part of its life.
+const UNSTORED_AFTER: Duration = Duration::from_secs(30);
+const UNSTORED_BY_AIR_AFTER: u32 = 16;
 
 pub struct Context<'a, D> {
     pub now: Instant,
@@ -53,10 +60,28 @@ impl<D: Disk> Context<'_, D> {
     }
 
     /// For a bundle that has found no room. Whoever has it must keep it and try again, but a recipient who is attached
-    /// here need not wait for that.
+    /// here need not wait for that, and nor need a file that could go on.
     pub fn show_unstored(&mut self, bundle: Bundle) {
         if self.directory.is_attended(bundle.envelope.to) {
-            self.changes.unstored.push(bundle);
+            return self.changes.unstored.push(bundle);
+        }
+        let (to, journey) = (bundle.envelope.to, journey_of(&bundle));
+        // Another county's file would pass uncharged.
+        if !is_file(journey.sealed_bytes.into())
+            || bundle.route.trail.is_imported()
+            || self.custody.store_stats().failing
+        {
+            return;
+        }
+        let patience = if self.can_leave(to, journey) {
+            UNSTORED_AFTER
+        } else if self.is_for_air(self.onward(to, journey)) {
+            bundle.envelope.lifetime.pace() / UNSTORED_BY_AIR_AFTER
+        } else {
+            return;
+        };
+        if self.custody.pass_unstored(self.now, bundle, patience) {
+            self.tally.count("passed_unstored");
         }
     }
 

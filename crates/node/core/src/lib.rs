@@ -30,7 +30,7 @@ mod whereabouts;
 
 pub use border::BorderStatus;
 pub use custody::record::BULLETIN_V1 as BULLETIN_RECORD;
-pub use custody::{Orphans, bundles_in_custody, bundles_on};
+pub use custody::{Books, Orphans, QuotaRefusal, bundles_in_custody, bundles_on};
 pub use harbor_routing::BorderState;
 pub use harbor_routing::Hindrance;
 pub use mirror::{SecondFolder, mirrored_bundles};

@@ -16,13 +16,13 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::apps::{Apps, Deposits, Desks};
 use crate::context::Context;
-use crate::custody::{Ack, Custody};
+use crate::custody::{Ack, Books, Custody};
 use crate::mirror::ties::{self, Ties};
 use crate::mirror::{Copies, Duplicates, Guardian, Mirroring};
 use crate::status::{Status, Tally};
 use crate::stranded;
 use crate::transit::{Stuck, Transit};
-use crate::upkeep::{Changes, Sweep};
+use crate::upkeep::{Changes, Receipts, Sweep};
 use crate::whereabouts::{Directory, Whereabouts};
 
 /// Carriers may answer at once. After this many rounds of that, `drive` returns for a while.
@@ -47,6 +47,7 @@ pub struct Node<D> {
     apps: Apps,
     transit: Transit,
     sweep: Sweep,
+    receipts: Receipts,
     ties: Ties,
     duplicates: Duplicates,
     mirroring: Mirroring,
@@ -123,6 +124,7 @@ impl<D: Disk> Node<D> {
             rng,
             transit: Transit::default(),
             sweep: Sweep::new(now),
+            receipts: Receipts::default(),
             tally,
             bulletin_records,
             plan_time: None,
@@ -221,6 +223,7 @@ impl<D: Disk> Node<D> {
         for _ in 0..MAX_ROUNDS {
             ties::drive(context!(self, now));
             self.guardian.drive(context!(self, now), &mut self.apps.deposits);
+            self.receipts.drive(context!(self, now));
             self.apps.answers.review(context!(self, now));
             self.transit.forward(context!(self, now), &mut self.apps, &mut self.whereabouts);
             while let Some(app) = self.whereabouts.poll_superseded() {
@@ -307,6 +310,11 @@ impl<D: Disk> Node<D> {
             mirror: self.ties.mirror().map(|node| self.router.graph().plan().region.node(node).name.clone()),
             ..Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
         }
+    }
+
+    /// For the fault simulator.
+    pub fn read_books(&mut self) -> Books {
+        self.custody.read_books()
     }
 
     pub fn stuck_emergency(&mut self, now: Instant) -> Option<Stuck> {

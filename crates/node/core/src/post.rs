@@ -29,6 +29,7 @@ pub enum Topic {
     Calls,
     Passes,
     Files,
+    Receipts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +45,7 @@ impl Letter {
         match self.topic {
             Topic::ToMirror | Topic::FromMirror => Errand::Copies([self.from, to]),
             Topic::Calls => Errand::Calls([self.from, to]),
-            Topic::Passes | Topic::Files => Errand::Word,
+            Topic::Passes | Topic::Files | Topic::Receipts => Errand::Word,
         }
     }
 }

@@ -36,7 +36,7 @@ use shunning::{Shunned, Shunning};
 use stick::Stick;
 
 pub use harbor_health::HealthStatus;
-pub use harbor_node::{AppConnection, Orphans, SecondFolder, StoreStatus};
+pub use harbor_node::{AppConnection, Books, Orphans, SecondFolder, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
 pub use health::Machine;
 pub use io::{Config, Input, Output};
@@ -271,6 +271,11 @@ impl<D: Disk> Stack<D> {
 
     pub fn status(&self, now: Instant) -> Status {
         Status { health: self.board.borrow().status(now), ..self.own_status(now) }
+    }
+
+    /// For the fault simulator.
+    pub fn read_books(&mut self) -> Books {
+        self.node.read_books()
     }
 
     /// Without the health of others, which takes a walk over the whole region.

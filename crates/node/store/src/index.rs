@@ -57,6 +57,14 @@ pub struct PageCensus {
     pub flagged: u64,
 }
 
+impl PageCensus {
+    pub fn without(self, key: Key) -> Self {
+        let (number, slot) = split(key);
+        let others = !(u64::from(number == self.number as usize) << slot);
+        Self { used: self.used & others, flagged: self.flagged & others, ..self }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Index {
     pages: Vec<Option<Box<Page>>>,

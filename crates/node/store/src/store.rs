@@ -116,6 +116,8 @@ pub struct Store<D> {
     is_out_of_room: bool,
     is_over_user_quota: bool,
     jotted: Option<Key>,
+    /// In the index it is like a record that is lost.
+    unstored: Option<(Key, Bytes)>,
     /// What was unsynced when the tail was last tidied.
     tidy_bytes: u64,
     /// Whether `drive` may have anything to do.
@@ -155,6 +157,7 @@ impl<D: Disk> Store<D> {
             is_out_of_room: false,
             is_over_user_quota: false,
             jotted: None,
+            unstored: None,
             tidy_bytes: 0,
             changed: true,
         };
@@ -190,11 +193,38 @@ impl<D: Disk> Store<D> {
         self.write(key, record, self.room_for_lazy_changes()).inspect(|&key| self.jotted = Some(key))
     }
 
+    /// Gives a key to bytes that stay in memory, and take nothing of the quota. Only one is held at a time.
+    pub fn hold_unstored(&mut self, record: Bytes) -> Result<Key, Error> {
+        if self.unstored.is_some() || self.index.len() == MAX_RECORDS {
+            return Err(Error::Quota);
+        }
+        let key = self.index.lowest_free();
+        self.index.insert(key, Place::LOST);
+        // No frame will supersede the key's last record, whose removal may not have been written yet.
+        (self.unstored, self.lazy.census_owed, self.changed) = (Some((key, record)), true, true);
+        Ok(key)
+    }
+
+    /// The length of those bytes, if this is their key. [`Self::record_len`] is zero for it.
+    pub fn unstored_len(&self, key: Key) -> Option<usize> {
+        self.unstored.as_ref().filter(|(held, _)| *held == key).map(|(_, record)| record.len())
+    }
+
+    /// What [`Stats::live_bytes`] should be.
+    pub fn recount_live_bytes(&self) -> u64 {
+        self.index.iter().map(|(_, place)| u64::from(place.len)).sum()
+    }
+
     /// Reads a record, durable or not. A corrupt record keeps its key until it is removed.
     pub fn get(&mut self, key: Key) -> Result<Bytes, Error> {
         let place = self.index.get(key).ok_or(Error::NoSuchKey)?;
         if place == Place::LOST {
-            return Err(Error::Corrupt);
+            return self
+                .unstored
+                .clone()
+                .filter(|(held, _)| *held == key)
+                .map(|(_, it)| it)
+                .ok_or(Error::Corrupt);
         }
         let (file, bytes) = self.log.read(place).inspect_err(|_| {
             self.counts.failed_reads += 1;
@@ -219,6 +249,7 @@ impl<D: Disk> Store<D> {
             self.log.release(place);
             self.compaction.unpin(key);
             self.jotted.take_if(|jotted| *jotted == key);
+            self.unstored.take_if(|(held, _)| *held == key);
             self.lazy.removed.push(key);
             self.changed = true;
         }

@@ -118,8 +118,7 @@ fn a_text_passes_a_full_home_that_must_send_it_on_by_radio() {
 }
 
 #[test]
-#[should_panic(expected = "it waits behind the full store")]
-fn known_issue_a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts() {
+fn a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts() {
     let [control, crowded] = [10, 13].map(|absent| {
         let mut story = with_a_filled_hall(ISLE, absent);
         story.send_as(Class::Bulk, 600, [ANN, BOB], 300_000);

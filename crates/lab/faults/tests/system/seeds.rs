@@ -82,3 +82,12 @@ fn the_first_seeds_pass_with_split_counties_or_travellers_and_let_no_mail_wait()
         assert!(failures.is_empty(), "{kinds:?}: {failures:?}");
     }
 }
+
+#[test]
+fn accounts_equal_their_recounts_under_pressure() {
+    use harbor_faults::Harsh::{Accounts, FullStores, LargeFiles, Quotas};
+    for seed in 1..=4 {
+        let trial = Trial::draw(seed).with(&[Accounts, FullStores, LargeFiles, Quotas]);
+        trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}

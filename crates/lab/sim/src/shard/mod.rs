@@ -291,6 +291,11 @@ impl Shard {
             {
                 tap.status(self.now - ZERO, node, &status);
             }
+            if tap.wants_books(self.now - ZERO, node)
+                && let Some(books) = host.read_books()
+            {
+                tap.books(self.now - ZERO, node, &books);
+            }
             host.awaits_drive = false;
             let due = host.next_drive(self.now);
             if host.is_restless() {

@@ -150,6 +150,7 @@ impl Apps {
                 _ => Some(too_large(most)),
             }
         } else if !has_room {
+            cx.custody.note_quota_refusal(sender, class, sealed_bytes + leaves);
             Some(Refusal::Quota { retry_after: RETRY_AFTER })
         } else if class == Class::Bulk {
             self.refuse_bulk(cx, to, sealed_bytes as u32, lifetime)

@@ -59,6 +59,14 @@ impl Accounts {
         Some(sender)
     }
 
+    pub fn payer(&self, key: Key) -> Option<Sender> {
+        self.payers.get(key)
+    }
+
+    pub fn by_sender(&self) -> FxHashMap<Sender, (u32, u64)> {
+        self.by_sender.iter().map(|(&sender, it)| (sender, (it.records, it.bytes))).collect()
+    }
+
     pub fn shrink(&mut self) {
         self.by_sender.shrink_to(2 * self.by_sender.len());
     }
@@ -72,6 +80,11 @@ impl<D: Disk> Custody<D> {
     /// The bytes of a sender's own bundles.
     pub fn held_by(&self, sender: Sender) -> u64 {
         self.accounts.by_sender.get(&sender).map_or(0, |account| account.bytes)
+    }
+
+    /// Those who are charged for anything.
+    pub fn senders(&self) -> impl Iterator<Item = Sender> {
+        self.accounts.by_sender.keys().copied()
     }
 
     /// Or should, were it not for a corrupt record.
@@ -99,17 +112,24 @@ impl<D: Disk> Custody<D> {
     /// A corrupt record's size is lost with it, so it can't be subtracted.
     pub(super) fn recount_after_loss(&mut self) {
         let losses = self.store.stats().corrupt_records;
-        if std::mem::replace(&mut self.accounts.losses, losses) == losses {
-            return;
+        if std::mem::replace(&mut self.accounts.losses, losses) != losses {
+            self.recount();
         }
-        self.accounts.by_sender.values_mut().for_each(|account| account.bytes = 0);
+    }
+
+    pub(super) fn recount(&mut self) {
+        let size = |key| self.index.get(key).and(self.store.record_len(key)).unwrap_or(0);
+        self.aside.recount(size);
+        self.inherited.recount(size);
+        self.accounts.by_sender.values_mut().for_each(|account| (account.records, account.bytes) = (0, 0));
         self.destinations.forget_counts();
         for key in (0..self.index.end() as u32).map(Key) {
             let Some((entry, bytes)) = self.index.get(key).zip(self.store.record_len(key)) else { continue };
             if let Some(sender) = self.accounts.payers.get(key) {
-                self.accounts.by_sender.entry(sender).or_default().bytes += bytes as u64;
+                let account = self.accounts.by_sender.entry(sender).or_default();
+                (account.records, account.bytes) = (account.records + 1, account.bytes + bytes as u64);
             }
-            if !self.aside.recount(key, bytes) {
+            if !self.aside.has(key) {
                 self.destinations.add(&entry, bytes);
             }
         }

@@ -19,11 +19,13 @@ pub struct Aside {
 }
 
 impl Aside {
-    /// Takes a record's present size. False if it is not aside.
-    pub fn recount(&mut self, key: Key, bytes: usize) -> bool {
-        let Some(size) = self.sizes.get_mut(&key) else { return false };
-        self.bytes = self.bytes + bytes as u64 - u64::from(std::mem::replace(size, bytes as u32));
-        true
+    pub fn has(&self, key: Key) -> bool {
+        self.sizes.contains_key(&key)
+    }
+
+    pub fn recount(&mut self, size: impl Fn(Key) -> usize) {
+        self.sizes.iter_mut().for_each(|(&key, bytes)| *bytes = size(key) as u32);
+        self.bytes = self.spare_copy_bytes + self.sizes.values().copied().map(u64::from).sum::<u64>();
     }
 
     /// Of the copies that may be the last.

@@ -88,6 +88,7 @@ impl<D: Disk> Custody<D> {
     pub(super) fn set_exposed(&mut self, key: Key, is_exposed: bool) {
         self.exposure.thirds.set(key, false);
         if self.exposure.has(key) != is_exposed
+            && !self.is_unstored(key)
             && let Some(entry) = self.index.get(key)
         {
             self.exposure.set(key, is_exposed);

@@ -33,7 +33,7 @@ impl Entry {
     }
 
     /// The lane that says what it is. A repair travels in a later one, and may be the only copy that is left.
-    pub(super) fn first_lane(&self) -> Lane {
+    pub fn first_lane(&self) -> Lane {
         match self.lane {
             _ if self.marks.is_emergency() => Lane::Emergency,
             Lane::Receipt if self.standing() == Standing::Repair && self.role != Role::OwnReceipt => {

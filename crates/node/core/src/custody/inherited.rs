@@ -14,7 +14,7 @@ const UNCOUNTED_PERCENTS: [u64; 2] = [20, 10];
 /// The bundles that have come from another node's custody, which no longer keeps them.
 pub struct Inherited {
     sizes: Pages<u32>,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Inherited {
@@ -31,6 +31,12 @@ impl Inherited {
 
     pub fn forget(&mut self, key: Key) {
         self.bytes -= self.sizes.remove(key).map_or(0, u64::from);
+    }
+
+    pub fn recount(&mut self, size: impl Fn(Key) -> usize) {
+        let keys = Vec::from_iter(self.sizes.iter().map(|(key, _)| key));
+        keys.into_iter().for_each(|key| self.sizes.insert(key, size(key) as u32));
+        self.bytes = self.sizes.iter().map(|(_, bytes)| u64::from(bytes)).sum();
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -17,7 +17,7 @@ use super::{Ack, Claim, Custody, Fingerprint, is_file};
 /// Enough for the store to free its waste, and for a passing want of room to end.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// What a file must leave free, and what makes it worth giving one up: room for some hundred texts.
-const LEAST_FREE_BYTES: u64 = 32 << 10;
+pub const LEAST_FREE_BYTES: u64 = 32 << 10;
 /// Only a try shows that a user's quota has been raised, and one that fails holds texts up for the patience above.
 const CEILING_LIFE: Duration = Duration::from_secs(15 * 60);
 

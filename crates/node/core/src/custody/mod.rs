@@ -6,6 +6,7 @@
 mod accounts;
 mod acks;
 mod aside;
+mod books;
 mod bulk_for_air;
 mod chains;
 mod clock;
@@ -23,6 +24,7 @@ pub mod record;
 mod released;
 mod timekeeping;
 mod unreadable;
+mod unstored;
 mod watched;
 
 use std::collections::VecDeque;
@@ -35,6 +37,7 @@ use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
 use accounts::Accounts;
 pub use acks::Ack;
 use aside::Aside;
+pub use books::{Books, QuotaRefusal};
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 use exposure::Exposure;
@@ -53,6 +56,7 @@ pub use released::Release;
 use released::Released;
 pub use timekeeping::{Readings, Timekeeper};
 use unreadable::Unreadable;
+use unstored::Unstored;
 use watched::Watched;
 
 pub struct Custody<D> {
@@ -77,6 +81,9 @@ pub struct Custody<D> {
     inherited: Inherited,
     exposure: Exposure,
     misfits: Misfits,
+    unstored: Unstored,
+    /// For whoever reads the books, if anyone does.
+    refusals: Option<Vec<QuotaRefusal>>,
     serial: u32,
     /// The earliest second at which some entry needs another look.
     next_review: Second,
@@ -142,6 +149,8 @@ impl<D: Disk> Custody<D> {
             inherited,
             exposure,
             misfits: Misfits::default(),
+            unstored: Unstored::default(),
+            refusals: None,
             serial: 0,
             next_review: Second::default(),
         };
@@ -197,6 +206,8 @@ impl<D: Disk> Custody<D> {
         if let Some(sender) = self.accounts.refund(key, old_len) {
             self.accounts.charge(key, sender, bytes.len());
         }
+        self.inherited.forget(key);
+        self.inherited.note(key, record, bytes.len());
         self.destinations.subtract(&entry, old_len);
         self.destinations.add(&entry, bytes.len());
         self.index.update(key, |entry| {
@@ -296,10 +307,13 @@ impl<D: Disk> Custody<D> {
         Record::decode(&self.store.get(key)?).ok_or(Error::Corrupt)
     }
 
-    /// A held copy of this very bundle, among the entries that `fits` accepts.
+    /// A stored copy of this very bundle, among the entries that `fits` accepts.
     pub fn find(&mut self, id: BundleId, fits: impl Fn(&Entry) -> bool) -> Option<(Key, Record)> {
         let candidates = self.index.with_fingerprint(Fingerprint::of(id));
-        let keys: Vec<_> = candidates.filter(|(_, entry)| fits(entry)).map(|(key, _)| key).collect();
+        let keys: Vec<_> = candidates
+            .filter(|(key, entry)| fits(entry) && !self.is_unstored(*key))
+            .map(|(key, _)| key)
+            .collect();
         keys.into_iter().find_map(|key| {
             Some((key, self.read(key).ok()?)).filter(|(_, record)| record.bundle.envelope.id() == id)
         })
@@ -375,7 +389,8 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn sealed_bytes(&self, key: Key, entry: &Entry) -> u32 {
-        self.store.record_len(key).unwrap_or(0).saturating_sub(record::header_bytes_of(entry)) as u32
+        let bytes = self.store.unstored_len(key).or_else(|| self.store.record_len(key));
+        bytes.unwrap_or(0).saturating_sub(record::header_bytes_of(entry)) as u32
     }
 
     /// Also voids any handover that is under way.

@@ -93,7 +93,7 @@ pub struct Destinations {
     pub(super) bulk_for_air: BulkForAir,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Held {
     count: u32,
     /// Of all but files, which must not use up the share of their mailbox's texts.
@@ -157,6 +157,13 @@ impl Destinations {
             self.held.insert(Self::of(entry), rest);
         }
         self.file_bytes = self.file_bytes.saturating_sub(bytes as u64 - u64::from(short_bytes(bytes)));
+    }
+
+    pub(super) fn counts(&self) -> impl PartialEq + use<> {
+        let mut by_neighbour = self.by_neighbour.clone();
+        by_neighbour.retain(|_, total| *total != (0, 0));
+        let totals = [self.emergencies, self.imports, self.imported_files, self.imported_emergencies];
+        (self.held.clone(), by_neighbour, totals, self.file_bytes)
     }
 
     pub(super) fn forget_counts(&mut self) {

@@ -225,17 +225,26 @@ impl Copies {
         self.superseded.drain(..).for_each(|key| store.remove(key));
     }
 
-    /// Removes a copy that its ward still wants.
-    fn give_up<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
-        let pieces = Vec::from_iter(item.names().filter_map(|name| self.get_mut(ward, name).copied()));
-        if store.stats().failing
-            && !matches!(item, Item::Sent(_))
-            && self.lingering.has_room(item, pieces.iter().map(|piece| piece.bytes as usize).sum())
-            && let Ok(records) = pieces.iter().map(|piece| store.get(piece.key)).collect()
-        {
-            self.lingering.keep(ward, item, records);
+    /// Removes a copy that its ward still wants. False if it must stay for now.
+    fn give_up<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) -> bool {
+        if store.stats().failing && !matches!(item, Item::Sent(_)) {
+            let pieces = Vec::from_iter(self.pieces_mut(ward, item).map(|piece| *piece));
+            let bytes = pieces.iter().map(|piece| piece.bytes as usize).sum();
+            if !self.lingering.has(ward, item)
+                && !self.lingering.admits(item, bytes, store.stats().file_bytes)
+            {
+                return false;
+            }
+            if let Ok(records) = pieces.iter().map(|piece| store.get(piece.key)).collect() {
+                self.lingering.keep(ward, item, records);
+            }
         }
         self.remove(store, ward, item);
+        true
+    }
+
+    pub fn can_give_way<D: Disk>(&self, store: &Store<D>) -> bool {
+        !self.lingering.is_stuck(store.stats().file_bytes)
     }
 
     /// For a ward that has restarted or fallen silent. True if that brought any copy back.
@@ -302,7 +311,7 @@ impl Copies {
         now: Instant,
         shelf: &mut Shelf<D>,
         (ward, peer): (NodeId, &mut Peer<Name>),
-        ToHolder { run, message }: ToHolder,
+        ToHolder { run, message, has }: ToHolder,
         room: Room,
     ) {
         let has_restarted = self.runs.insert(ward, run) != Some(run);
@@ -316,12 +325,10 @@ impl Copies {
                 item.names().for_each(|name| peer.note_change(name));
             }
         }
-        for name @ (item, piece) in heard.confirmed {
-            // The ward has heard which file is owed to it, and has not yet said that it has that.
-            if piece == item.pieces() && self.is_owed(ward, item) && !item.names().any(|it| peer.owes(it)) {
-                self.pieces_mut(ward, item).for_each(|copy| copy.is_owed = true);
-                item.names().for_each(|name| peer.note_change(name));
-            }
+        for (item, pieces) in has.into_iter().flatten() {
+            self.hand_back((ward, peer), item, pieces);
+        }
+        for name @ (item, _) in heard.confirmed {
             let is_done = |copy: &mut Copy| copy.was_sent_back || matches!(item, Item::Sent(_));
             if self.get_mut(ward, name).is_some_and(is_done)
                 && item.names().all(|name| !peer.owes(name) && self.get_mut(ward, name).is_some_and(is_done))
@@ -350,7 +357,28 @@ impl Copies {
             }
         }
         if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
-            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused, has, is_urgent }));
+            self.answers.push((
+                shelf.store.mark(),
+                ward,
+                ToWard { message, refused, has: Some(has), is_urgent },
+            ));
+        }
+    }
+
+    /// The ward has heard which file is owed to it, and has so many of its first pieces. It is sent the rest.
+    fn hand_back(&mut self, (ward, peer): (NodeId, &mut Peer<Name>), item: Item, pieces: u16) {
+        if !self.is_owed(ward, item) {
+            return;
+        }
+        for name @ (_, piece) in item.names() {
+            // Only the answer to the last piece says that the file is stored.
+            let is_there = piece < pieces.min(item.pieces() - 1);
+            if let Some(copy) = self.get_mut(ward, name) {
+                (copy.is_owed, copy.was_sent_back) = (true, copy.was_sent_back || is_there);
+            }
+            if !is_there && !peer.owes(name) {
+                peer.note_change(name);
+            }
         }
     }
 
@@ -378,8 +406,9 @@ impl Copies {
         item: Item,
     ) -> bool {
         // In a later run its own may be this very copy, handed back and not yet on its disk.
-        if self.pieces_mut(ward, item).any(|copy| copy.is_yielding && copy.run == run) {
-            self.give_up(store, ward, item);
+        if self.pieces_mut(ward, item).any(|copy| copy.is_yielding && copy.run == run)
+            && self.give_up(store, ward, item)
+        {
             return false;
         }
         // Its records keep the earlier run, which after a restart here costs only the label's being sent again.
@@ -458,8 +487,8 @@ impl Copies {
     /// The ward has it back. A hung disk takes no new copy of a message, so there the old one stays, and is found to be
     /// owed again at the next meeting.
     fn end_return<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
-        if !(store.stats().hung && matches!(item, Item::Message { .. })) {
-            return self.give_up(store, ward, item);
+        if !(store.stats().hung && matches!(item, Item::Message { .. })) && self.give_up(store, ward, item) {
+            return;
         }
         for name in item.names() {
             if let Some(copy) = self.get_mut(ward, name) {
@@ -479,7 +508,7 @@ impl Copies {
         let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
         let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
         while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
-            letters.push(ToWard { message, refused: Vec::new(), has: Vec::new(), is_urgent: false });
+            letters.push(ToWard { message, refused: Vec::new(), has: Some(Vec::new()), is_urgent: false });
         }
         letters
     }

@@ -162,6 +162,11 @@ impl Duplicates {
             self.send_whole(cx, handover);
             if is_promised {
                 self.lacked.remove(&(handover.tag, handover.to));
+            } else {
+                // It may run a release that knows no such question.
+                let unasked: VecDeque<_>;
+                (unasked, self.waiting) = self.waiting.iter().partition(|it| it.to == handover.to);
+                unasked.into_iter().for_each(|it| self.send_whole(cx, it));
             }
         }
         if std::mem::replace(&mut self.epoch, cx.routes.epoch()) != self.epoch || self.next_tidy <= cx.now {

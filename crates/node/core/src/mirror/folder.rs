@@ -61,7 +61,8 @@ impl<D: Disk> SecondFolder<D> {
         }
         let mut shelf = Shelf { store: &mut self.store, bundles: None, uptime: self.clock.uptime(now) };
         // The disk may be the store's own, which needs its last room more.
-        let mut short_bytes = shortfall_bytes(&shelf);
+        self.copies.end_lingering(shelf.store);
+        let mut short_bytes = if self.copies.can_give_way(shelf.store) { shortfall_bytes(&shelf) } else { 0 };
         let mut items = Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| short_bytes > 0));
         items.sort_by_key(|(item, copy)| copy.order_of_yielding(*item));
         while let Some((item, copy)) = items.pop_if(|_| short_bytes > 0) {

@@ -106,7 +106,10 @@ impl Guardian {
     /// Third copies go first, and in each rank files. Only what a ward in reach still has may go, and the ward then finds it another holder. Its record
     /// may be corrupt unnoticed, so it is first asked for the row again, which makes it read that.
     fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
-        if self.copies.bytes() <= limit_bytes(cx, &self.copies) || cx.now < self.next_clearing {
+        if self.copies.bytes() <= limit_bytes(cx, &self.copies)
+            || cx.now < self.next_clearing
+            || !self.copies.can_give_way(cx.custody.store_mut())
+        {
             return;
         }
         let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());

@@ -81,6 +81,8 @@ pub struct Holder {
     /// By rank.
     bytes: [u64; 2],
     pub is_reached: bool,
+    /// Otherwise it runs 0.5.0, and each piece of a file stands for itself.
+    pub knows_labels: bool,
     /// It has been given some, or has yet to hear that the last is finished.
     pub may_hold_messages: bool,
     /// The files that it is not known to have whole.
@@ -103,6 +105,7 @@ impl Holder {
             urgent: VecDeque::new(),
             bytes,
             is_reached: true,
+            knows_labels: true,
             may_hold_messages: false,
             unfinished,
             full_until,
@@ -139,9 +142,10 @@ impl Holder {
     }
 
     /// For an item that the holder asks about, as when it has to make room.
-    pub fn give_again(&mut self, item: Item, turn: Turn) {
-        if self.is_given(item) && !self.peer.owes(item.label()) {
-            self.send_label(item, turn);
+    pub fn give_again(&mut self, name @ (item, _): Name, turn: Turn) {
+        let name = if self.knows_labels { item.label() } else { name };
+        if self.is_given(item) && !self.peer.owes(name) {
+            if name == item.label() { self.send_label(item, turn) } else { self.peer.note_change(name) }
         }
     }
 
@@ -183,7 +187,7 @@ impl Holder {
         self.unfinished.remove(&item);
         if item.is_file() {
             item.names().for_each(|name| self.peer.withdraw(name));
-            self.send_label(item, Turn::Late);
+            self.peer.note_change_in(Turn::Late, if self.knows_labels { item.label() } else { (item, 0) });
         } else {
             self.peer.note_change(item.label());
         }
@@ -252,6 +256,7 @@ fn is_given(given: &BTreeMap<Original, u32>, item: Item) -> bool {
 pub struct View<'a, D> {
     pub now: Instant,
     pub run: Run,
+    pub knows_labels: bool,
     pub given: &'a BTreeMap<Original, u32>,
     pub custody: &'a mut Custody<D>,
     pub apps: &'a Apps,
@@ -287,7 +292,12 @@ impl<D: Disk> View<'_, D> {
 
 impl<D: Disk> Table<Name> for View<'_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
-        self.given.iter().map(|(original, &bytes)| (original.item(bytes).label(), self.run.print())).collect()
+        let items = self.given.iter().map(|(original, &bytes)| original.item(bytes));
+        let printed = |name| (name, self.run.print());
+        match self.knows_labels {
+            true => items.map(Item::label).map(printed).collect(),
+            false => items.flat_map(Item::names).map(printed).collect(),
+        }
     }
 
     fn value(&mut self, (item, piece): Name) -> Option<Bytes> {

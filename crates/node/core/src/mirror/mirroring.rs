@@ -15,7 +15,7 @@ use super::duplicates;
 use super::holders::{Holder, Original, SHUNNING, View, is_far};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
-use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
+use super::rows::{Item, MOST_ITEMS, Name, Progress, ToHolder, ToWard, new_peer};
 use super::ties;
 use crate::apps::{AppId, Apps};
 use crate::context::Context;
@@ -46,8 +46,10 @@ pub struct Mirroring {
     next_meeting: Option<Instant>,
     /// What is on this disk, by when its app is told at the latest.
     unsaid: VecDeque<(Instant, AppId, BundleId)>,
+    /// When the next of those has waited for half of that time.
+    next_stand_in: Option<Instant>,
     /// Acknowledgements of what has come back, which wait for the disk.
-    acknowledgements: Vec<(Mark, NodeId, Message<Name>)>,
+    acknowledgements: Vec<(Mark, NodeId, Message<Name>, Progress)>,
     /// Releases that a holder has yet to hear of, by when they are written down.
     unheard: VecDeque<(Instant, Release)>,
     file: Option<(Item, Bytes)>,
@@ -86,6 +88,7 @@ impl Mirroring {
             self.leaving.first().map(|it| it.0),
             self.next_search,
             self.next_meeting,
+            self.next_stand_in,
             self.unheard.front().map(|it| it.0),
             self.unsaid.front().map(|it| it.0),
         ];
@@ -100,10 +103,14 @@ impl Mirroring {
     /// The messages whose apps may now be told so.
     pub fn take_saved<D: Disk>(&mut self, cx: &mut Context<D>) -> Vec<(AppId, BundleId)> {
         let (mut unsaid, mut saved) = (std::mem::take(&mut self.unsaid), Vec::new());
+        self.next_stand_in = None;
         unsaid.retain(|&(due, app, id)| {
             let awaited = cx.custody.exposed_copies(Fingerprint::of(id)).find(|&tag| self.is_awaited(tag));
             match awaited {
-                Some(_) if cx.now < due => return true,
+                Some(tag) if cx.now < due => {
+                    self.stand_in(cx, tag, (due - cx.now).saturating_sub(PATIENCE / 2));
+                    return true;
+                }
                 Some(tag) => self.note_delay(cx, tag),
                 None => {}
             }
@@ -113,6 +120,21 @@ impl Mirroring {
         unsaid.shrink_to(2 * unsaid.len().max(64));
         self.unsaid = unsaid;
         saved
+    }
+
+    /// A mirror that is late may be cut off, which takes seconds to show. So the second folder gets the text after this wait.
+    fn stand_in<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, wait: Duration) {
+        let bytes = self.holders.values().find_map(|holder| holder.given.get(&Original::Message(tag)));
+        match bytes.filter(|&&bytes| !is_file(bytes.into()) && self.sound.contains(&cx.me)) {
+            Some(&bytes)
+                if wait.is_zero()
+                    && self.holders[&cx.me].has_room(cx, cx.me, Original::Message(tag), bytes) =>
+            {
+                self.give(cx, cx.me, Original::Message(tag), bytes)
+            }
+            Some(_) if !wait.is_zero() => _ = self.next_stand_in.get_or_insert(cx.now + wait),
+            _ => {}
+        }
     }
 
     fn is_awaited(&self, tag: Tag) -> bool {
@@ -294,15 +316,25 @@ impl Mirroring {
     fn hear<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, node: NodeId, letter: ToWard) {
         let (now, run) = (cx.now, cx.ties.run);
         let holder = self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)));
-        let view = View { now, run, given: &holder.given, custody: cx.custody, apps, file: &mut self.file };
+        let knows_labels = letter.has.is_some();
+        (holder.knows_labels, holder.peer.takes_slices) = (knows_labels, knows_labels);
+        let view = View {
+            now,
+            run,
+            knows_labels,
+            given: &holder.given,
+            custody: cx.custody,
+            apps,
+            file: &mut self.file,
+        };
         let heard = holder.peer.handle(now, letter.message, &view);
         letter.refused.iter().for_each(|&item| holder.note_refusal(now, item));
-        letter.has.iter().for_each(|&(item, pieces)| holder.note_progress(item, pieces));
+        letter.has.iter().flatten().for_each(|&(item, pieces)| holder.note_progress(item, pieces));
 
-        let (mut is_stored, mut mark) = (true, Mark::default());
+        let (mut is_stored, mut mark, mut has) = (true, Mark::default(), Vec::new());
         for (name, row) in heard.rows {
             match (name.0, row) {
-                (_, None) => holder.give_again(name.0, turn(cx, Original::of(name.0), node)),
+                (_, None) => holder.give_again(name, turn(cx, Original::of(name.0), node)),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
                 (Item::Call { .. }, _) if node != cx.me => {}
                 // The holder is about to hand a file back. If that is here, its copy may as well stay.
@@ -313,6 +345,8 @@ impl Mirroring {
                         && (node != cx.me || holder.is_given(item))
                     {
                         holder.give(original, original.rank(cx.custody), bytes, Turn::Late);
+                    } else {
+                        has.push((item, holder.returns.progress(item)));
                     }
                 }
                 (_, Some(row)) => {
@@ -322,7 +356,8 @@ impl Mirroring {
                 }
             }
         }
-        self.acknowledgements.extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it)));
+        self.acknowledgements
+            .extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it, Some(has))));
 
         for original in heard.confirmed.iter().filter_map(|name| Original::of(name.0)) {
             holder.unheard.remove(&original);
@@ -346,16 +381,25 @@ impl Mirroring {
         for (&node, holder) in &mut self.holders {
             if holder.is_reached {
                 let (given, file) = (&holder.given, &mut self.file);
-                let mut view = View { now, run, given, custody: cx.custody, apps, file };
-                letters
-                    .extend(std::iter::from_fn(|| Some((node, holder.peer.poll_message(now, &mut view)?))));
+                let mut view = View {
+                    now,
+                    run,
+                    knows_labels: holder.knows_labels,
+                    given,
+                    custody: cx.custody,
+                    apps,
+                    file,
+                };
+                letters.extend(std::iter::from_fn(|| {
+                    Some((node, holder.peer.poll_message(now, &mut view)?, Some(Vec::new())))
+                }));
             }
             holder.may_hold_messages = holder.has_messages()
                 || holder.may_hold_messages && holder.is_reached && !holder.peer.is_idle();
             cx.ties.entrust(Topic::ToMirror, node, holder.may_hold_messages);
         }
         let due = self.acknowledgements.extract_if(.., |(mark, ..)| *mark <= durable);
-        letters.extend(due.map(|(_, node, message)| (node, message)));
+        letters.extend(due.map(|(_, node, message, has)| (node, message, has)));
         // These very letters may say that a record is gone which has only just failed to read.
         if std::mem::replace(&mut self.damaged_records, cx.custody.lost_records()) != self.damaged_records {
             cx.ties.begin_run();
@@ -366,8 +410,8 @@ impl Mirroring {
         }
         let takes_none = |it: &Holder| !it.is_reached || it.peer.is_idle() || it.peer.is_unanswered();
         self.file.take_if(|_| self.holders.values().all(takes_none));
-        for (node, message) in letters {
-            let letter = ToHolder { run: cx.ties.run, message };
+        for (node, message, has) in letters {
+            let letter = ToHolder { run: cx.ties.run, message, has };
             let is_urgent = self.holder(cx, node).owes_emergency();
             match &mut self.folder {
                 Some(folder) if node == cx.me => {

@@ -21,6 +21,11 @@ const TRIES_AFTER_MIRROR: u8 = 6;
 pub struct Returns(BTreeMap<Name, Bytes>);
 
 impl Returns {
+    /// How many of a file's pieces have come before the first that has not.
+    pub fn progress(&self, item: Item) -> u16 {
+        item.names().take_while(|name| self.0.contains_key(name)).count() as u16
+    }
+
     /// False if the holder must not be told that this piece is stored. It lets go of a file once all have been.
     pub fn take<D: Disk>(
         &mut self,

@@ -78,6 +78,8 @@ pub struct Label {
 pub struct ToHolder {
     pub run: Run,
     pub message: Message<Name>,
+    #[serde(deserialize_with = "unless_ended")]
+    pub has: Progress,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,11 +87,20 @@ pub struct ToWard {
     pub message: Message<Name>,
     /// What the holder had no room for, of the batch that this acknowledges.
     pub refused: Vec<Item>,
-    /// For each file whose label was in that batch, how many of its first pieces the holder has.
-    pub has: Vec<(Item, u16)>,
+    #[serde(deserialize_with = "unless_ended")]
+    pub has: Progress,
     /// It answers for an emergency.
     #[serde(skip)]
     pub is_urgent: bool,
+}
+
+/// For each file whose label was in the batch that a letter acknowledges, how many of its first pieces are here.
+///
+/// A letter of 0.5.0 ends before this. That release knows neither labels nor slices.
+pub type Progress = Option<Vec<(Item, u16)>>;
+
+fn unless_ended<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Progress, D::Error> {
+    Ok(Progress::deserialize(rest).unwrap_or_default())
 }
 
 /// The most that copies of one rank may take of a store with this quota, with one more text or file. Second copies have
@@ -140,4 +151,15 @@ pub fn new_peer<D>(cx: &mut Context<D>, node: NodeId, compares: bool) -> Peer<Na
         peer.meet();
     }
     peer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_acknowledgement_of_0_5_0_is_read() {
+        let letter: ToWard = postcard::from_bytes(b"run-name\x07\x00\x00").unwrap();
+        assert!(letter.refused.is_empty() && letter.has.is_none());
+    }
 }

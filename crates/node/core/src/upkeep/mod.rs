@@ -2,7 +2,9 @@
 //! way now, and `repair` sends another copy of a message whose receipt is overdue, by the `evidence`.
 
 mod evidence;
+mod receipts;
 mod repair;
 mod sweep;
 
+pub use receipts::Receipts;
 pub use sweep::{Changes, Sweep};

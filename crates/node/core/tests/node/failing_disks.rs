@@ -271,3 +271,17 @@ fn a_mirror_that_is_short_of_room_keeps_what_its_ward_can_no_longer_read() {
         assert!(rig.apps[bob].copies_of(&message) > 0, "{kind:?}");
     }
 }
+
+#[test]
+fn a_sender_at_a_gateway_whose_disk_is_full_gets_the_receipt_that_frees_it() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    rig.post(ana, ben, Kind::Bulk);
+    rig.run_s(1);
+    rig.node(0).disk_mut().set_capacity(Some(0));
+    rig.resident(0);
+    rig.run_s(30);
+    let receipt = rig.post(ben, ana, Kind::Receipt);
+    rig.run_s(120);
+    assert!(rig.status(0).store.failing && rig.apps[ana].copies_of(&receipt) > 0);
+}

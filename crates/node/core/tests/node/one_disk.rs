@@ -213,8 +213,7 @@ fn known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_r
 }
 
 #[test]
-#[should_panic(expected = "the saved video is lost")]
-fn known_issue_a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
+fn a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
     let [photo, video] = [900_000, 3_000_000].map(|bytes| {
         let mut rig = Rig::line(&[256; 2]);
         let (ann, bob) = (rig.resident(0), rig.resident(0));

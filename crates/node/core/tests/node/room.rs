@@ -84,7 +84,8 @@ fn every_emergency_finds_room_at_every_node_and_a_flood_leaves_some_for_a_first_
 
         if seed % 4 == 0 {
             let (pest, gone) = (rig.resident(0), Vec::from_iter((0..3).map(|home| absent(&mut rig, home))));
-            for to in gone.into_iter().rev() {
+            // The last flood comes twice, as a file may leave after the first.
+            for to in [2, 1, 0, 0].map(|home| gone[home]) {
                 for _ in 0..3000 {
                     let emergency = rig.seal(pest, to, Kind::Emergency, 399);
                     rig.submit(pest, &emergency, None, false);

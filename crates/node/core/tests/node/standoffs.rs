@@ -74,3 +74,17 @@ fn the_other_relay_backs_off_where_the_first_has_too_little_room_even_then() {
     });
     assert!(soon[1] > 0 && soon == later, "{soon:?}, and then {later:?}");
 }
+
+#[test]
+fn two_neighbours_own_videos_pass_each_other() {
+    let mut rig = Rig::line(&[4; 4]);
+    let [cai, ana, ben, dee] = [0, 1, 2, 3].map(|home| rig.resident(home));
+    let videos = [(ana, dee), (ben, cai)].map(|(from, to)| {
+        let video = rig.seal(from, to, harbor_bundle::Kind::Bulk, 2_000_000);
+        rig.submit(from, &video, None, false);
+        (to, video)
+    });
+    rig.run_s(300);
+    assert_eq!(videos.map(|(to, video)| rig.apps[to].copies_of(&video)), [1; 2]);
+    assert_eq!([1, 2].map(|node| rig.tally(node, "received")), [0; 2], "one took custody with no room");
+}

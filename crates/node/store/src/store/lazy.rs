@@ -58,7 +58,9 @@ impl<D: Disk> Store<D> {
     }
 
     pub(super) fn log_census(&mut self) {
-        self.append(Frame::Census(&format::encode_census(self.index.census())));
+        let unstored = self.unstored.as_ref().map(|&(key, _)| key);
+        let pages = self.index.census().map(|page| unstored.map_or(page, |key| page.without(key)));
+        self.append(Frame::Census(&format::encode_census(pages)));
         self.lazy.census_owed = false;
     }
 }

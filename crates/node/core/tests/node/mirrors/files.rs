@@ -72,3 +72,22 @@ fn a_lost_gateways_videos_leave_its_mirror_room_for_its_own_residents() {
         mail.iter().for_each(|it| rig.release(ana, it.id()));
     }
 }
+
+#[test]
+fn a_file_that_is_handed_back_goes_on_from_where_its_link_dropped() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (bob, video) = leave_file(&mut rig, 4_000_000);
+    rig.run_s(30);
+    rig.wipe(0);
+    for _ in 0..4 {
+        let (before, began) = (rig.link_bytes, rig.now);
+        while rig.link_bytes < before + 1_500_000 && (rig.now - began).as_secs() < 30 {
+            rig.run_ms(10);
+        }
+        rig.cut(0);
+        rig.run_s(20);
+        rig.restore(0);
+    }
+    rig.kill(1);
+    assert!(is_shown(&mut rig, bob, 0, &video));
+}

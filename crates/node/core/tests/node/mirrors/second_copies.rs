@@ -202,8 +202,7 @@ fn a_second_folder_gives_up_files_first_and_only_as_much_as_it_must() {
 }
 
 #[test]
-#[should_panic(expected = "the video stays at the mirror")]
-fn known_issue_the_only_mirror_sends_on_a_video_that_takes_half_of_its_store() {
+fn the_only_mirror_sends_on_a_video_that_takes_half_of_its_store() {
     let [roomy, cramped] = [64, 16].map(|mib| {
         let mut rig = Rig::line(&[64, mib, 64]);
         let disk = rig.kill(2);
@@ -248,4 +247,20 @@ fn a_second_folders_copies_age_through_its_restarts() {
     run_with(&mut rig, &mut folder, 10);
     assert!(is_shown(&mut rig, bob, 0, &text));
     assert!((86_400..86_500).contains(&rig.apps[bob].deliveries()[0].age.as_secs()));
+}
+
+#[test]
+fn a_text_that_is_saved_just_after_an_unnoticed_cut_is_in_the_second_folder() {
+    let mut rig = Rig::line(&[64; 2]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 64 << 20, 1).unwrap();
+    let (ann, bob) = neighbours(&mut rig);
+    run_with(&mut rig, &mut folder, 5);
+    rig.cut(0);
+    let text = rig.post(ann, bob, Kind::Normal);
+    run_with(&mut rig, &mut folder, 1);
+    assert!(rig.apps[ann].has_saved(&text));
+    rig.wipe(0);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 10);
+    assert!(is_shown(&mut rig, bob, 0, &text));
 }
