@@ -15,6 +15,6 @@ That also ended the rule that kept files' copies off links under 44 kbit/s, whic
 
 **Not chosen.** Smaller pieces on slow links. A piece is a record on the mirror's disk, so a file that began on a quick link would have kept its large pieces on the slow backup.
 
-**Cost.** Letters between a ward and its mirror have a new form, so the two need the same release. A slice of 512 B has about a fifth more in headers. A slow link that was idle now carries files' copies.
+**Cost.** Letters between a ward and its mirror have a new form, so the fix needs [both to be upgraded](upgraded_ward_has_no_mirror.md). A slice of 512 B has about a fifth more in headers. A slow link that was idle now carries files' copies.
 
 **Tests.** `a_texts_copy_passes_a_videos_on_a_busy_slow_link` in `crates/lab/faults`, `a_photo_gets_a_copy_across_a_slow_link` in `crates/node/core`, and the script of this name.

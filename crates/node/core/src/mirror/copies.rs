@@ -382,7 +382,7 @@ impl Copies {
         }
     }
 
-    /// Stores a piece, unless it is here. False if there is no room.
+    /// Stores a piece, unless it is here. False if there is no room, or it completes a file that is garbled.
     fn take<D: Disk>(
         &mut self,
         shelf: &mut Shelf<D>,
@@ -393,8 +393,22 @@ impl Copies {
     ) -> bool {
         self.get_mut(ward, name).is_some() || {
             let file_bytes = room.file_bytes.min(shelf.spare_bytes().max(0).cast_unsigned());
-            self.fits(Room { file_bytes, ..room }, ward, name, row) && self.put(shelf, ward, run, name, row)
+            self.fits(Room { file_bytes, ..room }, ward, name, row)
+                && self.put(shelf, ward, run, name, row)
+                && !self.drop_if_garbled(shelf, ward, name.0)
         }
+    }
+
+    /// A record's header may change its length while its pieces cross, which shifts the later ones.
+    fn drop_if_garbled<D: Disk>(&mut self, shelf: &mut Shelf<D>, ward: NodeId, item: Item) -> bool {
+        let Item::Message { tag, pieces: pieces @ 2.. } = item else { return false };
+        let is_garbled = self.get_mut(ward, (item, pieces - 1)).is_some()
+            && self.progress(ward, item) == pieces
+            && self.read_all(shelf, ward, item).is_ok_and(|all| rows::assemble(tag, &all).is_none());
+        if is_garbled {
+            self.remove(shelf.store, ward, item);
+        }
+        is_garbled
     }
 
     /// The ward has the item in this run. False if its copy has been given up for that.

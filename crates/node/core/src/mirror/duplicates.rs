@@ -13,8 +13,9 @@ use harbor_routing::Step;
 use harbor_store::{Disk, Key, Mark};
 use serde::{Deserialize, Serialize};
 
+use super::ties::Run;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Role, Tag, is_file};
+use crate::custody::{Entry, Place, Rank, Role, Tag, is_file};
 use crate::post::{self, Topic};
 
 /// Each question has both nodes read a whole file.
@@ -68,7 +69,8 @@ struct Handover {
 
 struct Question {
     handover: Handover,
-    is_promised: bool,
+    /// The run of the other node in which it promised an answer.
+    promised_in: Option<Run>,
     until: Instant,
 }
 
@@ -98,10 +100,10 @@ pub fn asks_first<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, step: S
     question.is_some()
 }
 
-/// `is_awaited` says whether a record's copy is still on its way to a holder.
-pub fn drive<D: Disk>(cx: &mut Context<D>, is_awaited: impl Fn(Tag) -> bool) {
+/// `needs_copy` says whether the asker's bundle must go on standing for an exposed record's copy.
+pub fn drive<D: Disk>(cx: &mut Context<D>, needs_copy: impl Fn(Tag, Rank) -> bool) {
     let mut duplicates = std::mem::take(cx.duplicates);
-    duplicates.keep_promises(cx, is_awaited);
+    duplicates.keep_promises(cx, needs_copy);
     for (from, letter) in post::take(cx, Topic::Files) {
         match letter {
             Letter::Question { number, id, route } => duplicates.answer(cx, from, number, id, route),
@@ -125,7 +127,7 @@ impl Duplicates {
             }
         }
         while !self.waiting.is_empty()
-            && self.asked.values().filter(|it| !it.is_promised).count() < MOST_UNANSWERED
+            && self.asked.values().filter(|it| it.promised_in.is_none()).count() < MOST_UNANSWERED
             && let Some(handover) = self.waiting.pop_front()
         {
             let key = cx.custody.redeem(handover.ticket).filter(|_| cx.routes.reaches(handover.to));
@@ -137,7 +139,7 @@ impl Duplicates {
             };
             let (number, until) = (cx.ties.draw(), cx.now + 2 * post::pace(cx, handover.to).first_wait);
             post::send(cx, handover.to, Topic::Files, &Letter::Question { number, id: envelope.id(), route });
-            self.asked.insert(number, Question { handover, is_promised: false, until });
+            self.asked.insert(number, Question { handover, promised_in: None, until });
         }
     }
 
@@ -145,7 +147,9 @@ impl Duplicates {
         let Some(question) = self.asked.get_mut(&number).filter(|it| it.handover.to == from) else { return };
         let handover = question.handover;
         match (answer, cx.custody.redeem(handover.ticket)) {
-            (Answer::Has, _) => return (question.is_promised, question.until) = (true, cx.now + PROMISE),
+            (Answer::Has, _) => {
+                return (question.promised_in, question.until) = (cx.ties.run_of(from), cx.now + PROMISE);
+            }
             (Answer::Kept, Some((key, entry))) => {
                 cx.tally.count("forwarded_by_name");
                 cx.custody.let_go(cx.now, key, &entry);
@@ -156,11 +160,15 @@ impl Duplicates {
     }
 
     fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
-        let is_over = |_: &u64, it: &mut Question| it.until <= cx.now || !cx.routes.reaches(it.handover.to);
-        for (_, Question { handover, is_promised, .. }) in Vec::from_iter(self.asked.extract_if(.., is_over))
+        let is_over = |_: &u64, it: &mut Question| {
+            it.until <= cx.now
+                || !cx.routes.reaches(it.handover.to)
+                || it.promised_in.is_some_and(|run| Some(run) != cx.ties.run_of(it.handover.to))
+        };
+        for (_, Question { handover, promised_in, .. }) in Vec::from_iter(self.asked.extract_if(.., is_over))
         {
             self.send_whole(cx, handover);
-            if is_promised {
+            if promised_in.is_some() {
                 self.lacked.remove(&(handover.tag, handover.to));
             } else {
                 // It may run a release that knows no such question.
@@ -194,10 +202,11 @@ impl Duplicates {
         post::send(cx, to, Topic::Files, &Letter::Answer { number, answer });
     }
 
-    fn keep_promises<D: Disk>(&mut self, cx: &mut Context<D>, is_awaited: impl Fn(Tag) -> bool) {
+    fn keep_promises<D: Disk>(&mut self, cx: &mut Context<D>, needs_copy: impl Fn(Tag, Rank) -> bool) {
         let durable = cx.custody.store_mut().durable();
         self.promises.retain(|&Promise { to, number, tag, mark, until }| {
-            let is_safe = mark <= durable && !is_awaited(tag);
+            let is_safe = mark <= durable
+                && !(cx.custody.exposed(tag).is_some() && needs_copy(tag, cx.custody.rank(tag.key())));
             if is_safe {
                 post::send(cx, to, Topic::Files, &Letter::Answer { number, answer: Answer::Kept });
             }

@@ -224,6 +224,11 @@ impl Holder {
         self.given.get(&original).is_some_and(|&bytes| self.owes_item(original.item(bytes)))
     }
 
+    pub fn has(&self, original: Original) -> bool {
+        self.given.get(&original).is_some_and(|&bytes| !self.unfinished.contains(&original.item(bytes)))
+            && !self.owes(original)
+    }
+
     fn owes_item(&self, item: Item) -> bool {
         (0..=item.label().1).rev().any(|row| self.peer.owes((item, row)))
     }
@@ -313,7 +318,13 @@ impl<D: Disk> Table<Name> for View<'_, D> {
         if item.is_file() {
             *self.file = Some((item, record.clone()));
         }
+        // Its header may have changed length since it was given. Only the first piece shows that.
+        let given_bytes = self.given[&original] as usize;
+        let start = |piece: u16| match usize::from(piece) {
+            0 => 0,
+            piece => record.len().saturating_sub(given_bytes.saturating_sub(piece * PIECE_BYTES)),
+        };
         // A slice would keep its whole file in memory, and one turn's letters may have pieces of many.
-        record.chunks(PIECE_BYTES).nth(piece.into()).map(Bytes::copy_from_slice)
+        record.get(start(piece)..start(piece.checked_add(1)?)).map(Bytes::copy_from_slice)
     }
 }

@@ -78,7 +78,13 @@ impl Mirroring {
         letters.into_iter().for_each(|(node, letter)| self.hear(cx, apps, node, letter));
         self.take_changes(cx, apps);
         self.review_releases(cx);
-        duplicates::drive(cx, |tag| self.is_awaited(tag));
+        let me = cx.me;
+        duplicates::drive(cx, |tag, rank| match rank {
+            Rank::Second => {
+                !self.sound.iter().any(|node| *node != me && self.holders[node].has(Original::Message(tag)))
+            }
+            Rank::Third => self.is_awaited(tag),
+        });
         self.write(cx, apps);
     }
 

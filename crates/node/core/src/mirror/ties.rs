@@ -161,6 +161,11 @@ impl Ties {
         Stamp { run: self.run, second: now.as_secs_f64() as u32 }
     }
 
+    /// The run of a node's latest letter or note.
+    pub fn run_of(&self, node: NodeId) -> Option<Run> {
+        Some(self.wards.get(&node)?.last_word?.run)
+    }
+
     pub fn note_letter(&mut self, from: NodeId, stamp: Stamp) {
         self.wards.entry(from).or_default().last_word = Some(stamp);
     }

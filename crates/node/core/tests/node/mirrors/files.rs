@@ -91,3 +91,26 @@ fn a_file_that_is_handed_back_goes_on_from_where_its_link_dropped() {
     rig.kill(1);
     assert!(is_shown(&mut rig, bob, 0, &video));
 }
+
+#[test]
+fn a_mirror_keeps_the_files_that_it_has_no_room_to_copy_for_a_gateway_that_is_back() {
+    for is_wiped in [false, true] {
+        let mut rig = Rig::line(&[16; 2]);
+        let videos = [(); 7].map(|()| leave_file(&mut rig, 1_250_000));
+        rig.run_s(30);
+        let disk = rig.kill(0);
+        rig.run_s(75);
+        rig.start(0, disk);
+        rig.run_s(45);
+        if is_wiped {
+            rig.wipe(0)
+        } else {
+            drop(rig.kill(0))
+        }
+        rig.run_s(80);
+        assert!(
+            videos.iter().all(|(bob, video)| is_shown(&mut rig, *bob, usize::from(!is_wiped), video)),
+            "{is_wiped}"
+        );
+    }
+}
