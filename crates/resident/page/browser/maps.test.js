@@ -42,7 +42,8 @@ async function assertZoomsAndFinds(page) {
     addEventListener("click", ({ target }) => (document.documentElement.dataset.clicked = Object(target).hash)),
   );
   await table.getByRole("link").last().click();
-  const ring = page.locator(`${await page.locator("html").getAttribute("data-clicked")} .found`);
+  const clicked = (await page.locator("html").getAttribute("data-clicked")) ?? new URL(page.url()).hash;
+  const ring = page.locator(`${clicked} .found`);
   await ring.waitFor({ state: "visible" });
   const [box, window] = [await ring.boundingBox(), page.viewportSize()];
   assert(box && window && box.x > 0 && box.y > 0 && box.x < window.width && box.y < window.height, JSON.stringify(box));
