@@ -29,9 +29,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. The proof that any cure would cost forward secrecy has not been refuted. |
 | `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
-| `store_in_memory_says_saved` | Untested | | A node takes a loop device in memory, or an overlay on a RAM disk, for a disk, and says "Saved" for mail that a reboot erases. The script of this name passes, as it covers only the cases that were fixed. |
-| `browser_evicts_identity` | Untested | | A browser can erase a phone's identity and messages, as Safari does after 7 unused days and a private tab does when it closes. |
-| `two_lives_share_a_key` | Untested | | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. |
+| `store_in_memory_says_saved` | Fixed | `image_in_memory_says_saved` | [Its own file](bugs/image_in_memory_says_saved.md) has the cause. |
+| `browser_evicts_identity` | Open | `known_issue_an_identity_outlasts_a_browser_that_erases_its_storage` | A browser can erase a phone's identity and messages, as Safari does after 7 unused days and a private tab does when it closes. No fix was tried, as a page has no storage that its browser can't erase. |
+| `two_lives_share_a_key` | Open | `known_issue_the_texts_of_any_number_of_lives_open_without_their_sender` | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. No fix was tried. Each further bit would only halve the chance. |
 
 ## Wrong answers
 
@@ -40,9 +40,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 104001930, which had [this cause](bugs/gap_behind_replaced_check_in.md). |
 | `impossible_date_alert_sounds_stale` | Open | `known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. |
 | `corrected_alerter_ends_early` | Open | `known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. |
-| `reopened_gap_missing_at_once` | Open | `known_issue_a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | If a sender writes with different lifetimes from two copies of her app, a gap can be marked missing early. It had been found only by reading. A search over orders of delivery found a story of five texts. |
+| `reopened_gap_missing_at_once` | Fixed | `a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | [Its own file](bugs/reopened_gap_missing_at_once.md) has the cause. |
 | `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
-| `false_gap_for_replaced_check_in` | Open | `known_issue_replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | After a sender's app is put back from a copy, a reader can rarely see a gap for a check-in that was replaced. Two of 22,092 random stories showed it, and one restore is enough. |
+| `false_gap_for_replaced_check_in` | Fixed | `replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | [Its own file](bugs/false_gap_for_replaced_check_in.md) has the cause. |
 | `gap_pending_behind_undated_text` | Open | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
 | `put_back_caller_split_call` | Open | `known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed` | If a caller's app is put back unnoticed and her next words go to another desk, that desk lacks her first words. |
 | `slow_dispatcher_keeps_calls_apart` | Open | `known_issue_a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | If a dispatcher with a wrong clock closes a restored caller's call, another desk can get a call that had ended, or lack one that had not. The test has a fast clock. One story with a slow clock, in which the later call is closed, passed. |
@@ -52,29 +52,29 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `closed_call_returns_as_open` | Open | `known_issue_a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | A closed call can come to another desk as new if its caller's phone was off for over 14 days. |
 | `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
 | `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. The app states that doubt, and the proof that it can't know has not been refuted. |
-| `resubmitted_emergency_unlisted` | Open | `known_issue_an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | No node lists an emergency that an app has handed in again and that then sticks at a relay. |
-| `evacuees_emergency_unlisted` | Open | `known_issue_an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | No node lists a stuck emergency for an evacuee if someone within reach shares her mailbox. |
+| `resubmitted_emergency_unlisted` | Fixed | `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | [Its own file](bugs/resubmitted_emergency_unlisted.md) has the cause. |
+| `evacuees_emergency_unlisted` | Fixed | `an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | [Its own file](bugs/evacuees_emergency_unlisted.md) has the cause. |
 | `stick_copy_raises_stuck_warning` | Fixed where IP reaches the node | `carried_emergency_stays_stuck` | A node with no links can't know that a stick has delivered its copy, and still warns. |
-| `planner_verdict_rests_on_chance` | Untested | | Chance can turn the planner's verdict on a design that is near its limit of 5 s. |
+| `planner_verdict_rests_on_chance` | No bug | | The planner plays further storms until its verdict is clear, and otherwise says that chance could still turn it. |
 
 ## Secrecy
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `stolen_alerter_key_cancels_any_alert` | Excepted | | It takes a stolen key, and colleagues must be able to end each other's alerts. |
-| `shared_channel_key_is_public` | Untested | | On a channel that counties share, anyone with a modem can forge reservations, and so delay or divert mail. |
-| `strangers_link_begins_a_call` | Untested | | Opening a stranger's link on a gateway's page can begin a call from the resident's identity, which the page shows. |
+| `shared_channel_key_is_public` | Open | `known_issue_a_strangers_frames_are_turned_away_on_a_shared_channel` | On a channel that counties share, anyone with a modem can forge reservations, and so delay or divert mail. A cure needs a secret for the channel in treaties, which was not built. |
+| `strangers_link_begins_a_call` | Fixed | `phones/visits.test.js` | [Its own file](bugs/strangers_link_begins_a_call.md) has the cause. |
 | `false_version_gets_the_call` | Excepted | | It takes a false hotspot, and the dialog warns that the gateway can read the call. |
-| `host_reads_foreign_walk_up_identity` | Untested | | A host that alters its page's code can take a walk-up identity from another region that serves the same address. |
+| `host_reads_foreign_walk_up_identity` | Open | `known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region` | A host that alters its page's code can take a walk-up identity from another region that serves the same address. No page can hide its storage from its own origin, and a false hotspot can serve any port. |
 | `captured_node_sounds_old_alert` | Excepted | | It takes a captured node, and the app says that the alert may have expired. |
 | `captured_node_holds_call_or_mail` | Excepted | | It takes a captured node, which can drop whatever it holds. |
-| `gossip_widens_once_a_flood_of_keys_is_forgotten` | Open | `known_issue_gossip_widens_once_a_flood_of_keys_is_forgotten` | Anyone can make over 8,192 keys and so narrow the gossip of whereabouts, which never widens again while one linked node stays up. |
-| `short_junk_delays_new_keys` | Untested | | A flood of short junk emergencies delays real ones from new keys at the same gateway. |
-| `removed_member_returns` | Untested | | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. |
-| `blocked_member_probes_blocker` | Untested | | A blocked member with a changed app can learn whether his blocker took his change to a group. |
+| `gossip_widens_once_a_flood_of_keys_is_forgotten` | Fixed | `gossip_widens_once_a_flood_of_keys_is_forgotten` | [Its own file](bugs/uncovered_evacuees.md) has the cause. |
+| `short_junk_delays_new_keys` | Open | `known_issue_short_junk_from_new_keys_holds_up_no_newcomers_emergency` | A flood of short junk emergencies delays real ones from new keys at the same gateway. It took 43 s behind 599. A node would see the same bytes from as many real newcomers. |
+| `removed_member_returns` | Open | `known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile` | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. No fix was tried, as an honest addition that crosses the removal looks the same. |
+| `blocked_member_probes_blocker` | Open | `known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change` | A blocked member with a changed app can learn whether his blocker took his change to a group. No fix was tried. |
 | `blocked_senders_emergency_shown` | Open | `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away` | An emergency that was written during a block, and first arrives after it, is shown with a label. |
 | `no_forward_secrecy_for_calls_or_early_texts` | Excepted | | It takes a stolen key, and forward secrecy is promised for neither. |
-| `first_backup_adopts_thiefs_key` | Open | `bare_key_adopts_thiefs_key` | In a folder with only the operator's key and a thief's plan, `sign` trusts the thief's node key without asking. |
+| `first_backup_adopts_thiefs_key` | Fixed | `bare_key_adopts_thiefs_key` | [Its own file](bugs/bare_key_adopts_thiefs_key.md) has the cause. |
 | `dropped_desk_listed_again` | Limit | | Release 0.3.0 kept no record of the removal, and `sign` says that the dispatcher is new. |
 
 ## Crashes and hangs
@@ -82,7 +82,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `own_videos_block_each_other` | Open | `own_videos_block_each_other` | If two neighbouring gateways are each half full of their own residents' files, and each file must pass the other, those files can wait until they expire. |
-| `flapping_links_multiply_backlog` | Not reproduced | | Links that keep flapping under a large backlog can multiply it. In a line of three nodes, a link was cut ten times under 100 texts, first before their answers. The relay dropped every duplicate. The copies of the large run went by other ways, which a line lacks, so it still counts as open. |
+| `flapping_links_multiply_backlog` | Not reproduced | `links_that_keep_flapping_do_not_multiply_a_backlog` | A ladder of 8 nodes at 64 kbit/s had 3,000 texts, and all 10 links flapped for 15 minutes. It held at most 5,183 bundles. The run on 750 processes was not repeated. |
 | `bulk_never_reaches_radio` | Open | `known_issue_a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | A large file for the radio can wait for days behind a gateway that mail for absent residents has nearly filled. With a store of 2 MiB, 200 kB pass and 300 kB don't. |
 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
@@ -98,7 +98,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `any_one_disk_is_overstated` | Open | `known_issue_a_photo_gets_a_copy_across_a_slow_link` | [A fix](bugs/video_has_one_disk.md) has narrowed it to links under about 44 kbit/s. |
+| `any_one_disk_is_overstated` | Fixed | `a_photo_gets_a_copy_across_a_slow_link` | [Its own file](bugs/text_copy_behind_video_copy.md) has the cause. |
 | `forgotten_message_expires_in_silence` | Open | `known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks` | Nobody reports the expiry of a message that its sender's restored backup lacks. |
 | `group_post_has_all_five_promises` | No bug | | Nothing is lost, and the gap in the group says that it may be for either conversation. |
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
@@ -124,22 +124,22 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Open | `known_issue_idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Idle keys at a gateway enlarge a flood's share of the air, so that a text behind it can wait 10 hours instead of 4. |
 | `a_flood_of_moves_holds_up_no_receipt` | Open | `known_issue_a_flood_of_moves_holds_up_no_receipt` | While keys move between shelters faster than the air can tell of them, those shelters' receipts can wait for hours. |
 | `a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` | Open | `known_issue_a_burst_for_any_evacuee_beyond_the_air_is_held_to_a_share` | With over 8,192 evacuees, a first burst of texts for one whom only the air reaches can be charged to no share. |
-| `a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | Open | `known_issue_a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | With over 8,192 evacuees, mail can wait up to 4 hours for one whose home and all its heirs lose their disks at once. |
-| `a_cut_holds_up_no_text_on_an_evacuees_own_side` | Open | `known_issue_a_cut_holds_up_no_text_on_an_evacuees_own_side` | With over 8,192 evacuees, a text from one's own side of a cut can take a minute if her home and its heirs are on the other. |
+| `a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | Fixed | `a_text_finds_an_evacuee_whose_home_and_heirs_are_wiped` | [Its own file](bugs/uncovered_evacuees.md) has the cause. |
+| `a_cut_holds_up_no_text_on_an_evacuees_own_side` | Fixed | `a_cut_holds_up_no_text_on_an_evacuees_own_side` | [Its own file](bugs/uncovered_evacuees.md) has the cause. |
 | `unlisted_hotline_receipts` | Speed work | | By reading, the receipts need three times the air that is kept for them. |
 | `slow_calls_on_shore_and_mesh` | Speed work | | It is a missed speed in a storm, and was not traced. |
 | `busy_desks_channel_is_full` | Speed work | | The channel is full. |
 | `fiber_valleys_after_wipes` | Speed work | | News of links is paced to spare the air. It was not traced again. |
-| `answers_do_not_go_round_a_county` | Untested | | If a county between two others drops mail, a home's answers to its evacuees' notes don't go round it. |
+| `answers_do_not_go_round_a_county` | Fixed | `a_homes_answer_goes_round_a_county_that_passes_nothing_on` | [Its own file](bugs/answers_do_not_go_round_a_county.md) has the cause. |
 | `storm_refuses_four_times_as_many` | Speed work | | Each sender is told, and no emergency is refused. It was not traced. |
-| `moved_members_do_not_fall_back` | Untested | | Radios that a new plan's split moves to another frequency don't fall back if that is dead. |
+| `moved_members_do_not_fall_back` | Fixed | `radios_that_a_split_moves_to_a_dead_tuning_fall_back` | [Its own file](bugs/moved_members_do_not_fall_back.md) has the cause. |
 | `emergency_for_a_dark_home` | Not reproduced | | In simulated storms, a few emergencies for residents whose homes were dark took up to 43 minutes. In 32 stories of eight nodes, with the reader's home dead, the slowest took 51 s. The storms were not played again, so it still counts as open. |
 | `gateway_dies_with_its_mirror` | Open | `known_issue_the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place` | If a gateway and its mirror go dark within a minute of each other, its texts wait behind later ones, which takes hours in a storm. |
 | `wiped_node_sends_no_texts` | No bug | | A node that has lost [its record of airtime](duty-record.md) can't know that more would be legal. |
-| `restarted_relay_loses_shadows` | Open | `known_issue_the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back` | If a radio relay is wiped and back within a minute, or restarts and then dies, its texts can wait for hours. The test has the wipe. |
+| `restarted_relay_loses_shadows` | Fixed | `the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back` | [Its own file](bugs/restarted_relay_loses_shadows.md) has the cause. |
 | `text_lost_twice` | Untested | | A text that is lost twice with no sign of a fault waits 2 hours for its next copy, and then 8. |
 | `restored_elsewhere_cannot_read` | Open | `known_issue_a_restored_app_soon_reads_a_newer_contact_though_no_disk_with_the_roster_is_left` | An app that is restored with no copy of its roster in reach takes 6 hours by radio to read a contact whom its backup lacks. |
-| `text_round_a_dropping_county` | Open | `known_issue_a_text_soon_goes_round_a_county_that_passes_nothing_on` | A text takes two hours to go round a county that takes mail and passes nothing on. |
-| `crowd_slow_to_leave_dead_hub` | Untested | | When 100 people call through a hub that has died, their emergencies take about 200 s at the median. |
+| `text_round_a_dropping_county` | Fixed | `a_text_soon_goes_round_a_county_that_passes_nothing_on` | [Its own file](bugs/text_round_a_dropping_county.md) has the cause. |
+| `crowd_slow_to_leave_dead_hub` | Open | `known_issue_a_crowd_soon_leaves_a_dead_hub` | When 100 people call through a hub that has died, their emergencies take 276 s at the median, against 31 s with no fault. No fix was tried. |
 | `town_on_one_channel` | Speed work | | The channel is full. |
 | `saved_takes_55_s` | Speed work | | The machines were too small for the burst. |
