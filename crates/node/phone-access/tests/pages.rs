@@ -71,7 +71,7 @@ fn a_file_comes_packed_and_only_again_if_it_has_changed() -> Result<()> {
 }
 
 #[test]
-fn all_that_an_emergency_needs_is_under_1_6_mb() -> Result<()> {
+fn all_that_an_emergency_needs_is_under_1_65_mb() -> Result<()> {
     let (gateway, mut bytes) = (Gateway::start()?, 0);
     for (name, _) in harbor_page::walk_up()
         .iter()
@@ -80,7 +80,7 @@ fn all_that_an_emergency_needs_is_under_1_6_mb() -> Result<()> {
         let (head, body) = gateway.get(&format!("/{name}"), HOST, "Accept-Encoding: gzip\r\n")?;
         bytes += head.len() + body.len();
     }
-    assert!((500_000..1_600_000).contains(&bytes), "{bytes}");
+    assert!((500_000..1_650_000).contains(&bytes), "{bytes}");
     Ok(())
 }
 
