@@ -24,7 +24,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
 | `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
-| `mirror_copy_gone_past_4_mib` | Open | `known_issue_a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | A mirror whose disk fills keeps only 4 MiB of its copies, so the rest is lost if the gateway's disk then goes and the senders stay away. |
+| `mirror_copy_gone_past_4_mib` | Fixed | `a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | [Its own file](bugs/mirror_copy_gone_past_4_mib.md) has the cause. |
 | `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
 | `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. The proof that any cure would cost forward secrecy has not been refuted. |
 | `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
@@ -81,9 +81,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `own_videos_block_each_other` | Open | `own_videos_block_each_other` | If two neighbouring gateways are each half full of their own residents' files, and each file must pass the other, those files can wait until they expire. |
+| `own_videos_block_each_other` | Fixed | `own_videos_block_each_other` | [Its own file](bugs/own_videos_block_each_other.md) has the cause. |
 | `flapping_links_multiply_backlog` | Not reproduced | `links_that_keep_flapping_do_not_multiply_a_backlog` | A ladder of 8 nodes at 64 kbit/s had 3,000 texts, and all 10 links flapped for 15 minutes. It held at most 5,183 bundles. The run on 750 processes was not repeated. |
-| `bulk_never_reaches_radio` | Open | `known_issue_a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | A large file for the radio can wait for days behind a gateway that mail for absent residents has nearly filled. With a store of 2 MiB, 200 kB pass and 300 kB don't. |
+| `bulk_never_reaches_radio` | Fixed | `a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | [Its own file](bugs/bulk_never_reaches_radio.md) has the cause. |
 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
 | `repair_circles_three_gateways` | Untested | | In one trial with a restore, a file's repair went round three gateways for minutes. |
