@@ -39,7 +39,8 @@ pub struct Readings {
     pub gateway: Instant,
     /// It differs between two readings if the app may have failed to count some of the time between them.
     pub breaks: u32,
-    /// The device's clock is in doubt, and the gateway's is behind even that. Both may leap without any time passing.
+    /// The device's clock is in doubt, and the gateway's is behind even that, or a neighbour's is ahead of the two.
+    /// Both may leap without any time passing.
     pub may_both_be_slow: bool,
     /// It may have failed to count some since it last had a gateway.
     #[serde(skip)]
@@ -176,6 +177,11 @@ impl Clock {
     /// What the last gateway's wall clock reads by now, or less.
     pub fn gateways_wall(&self, now: Instant) -> Option<Instant> {
         self.witness.map(|(said, then)| said.unix + (now - then.steady))
+    }
+
+    /// How long the last gateway has been running, if it still is.
+    pub fn gateways_uptime(&self, now: Instant) -> Option<Duration> {
+        self.witness.map(|(said, then)| said.uptime - Instant::ZERO + (now - then.steady))
     }
 
     pub fn readings(&self, now: Instant) -> Readings {

@@ -97,7 +97,12 @@ impl<S: Storage> Client<S> {
             // A clock that no gateway has ever borne out would label all that they write for as long as it is fast.
             let unix = self.true_time(now).or(block.had_true_time.then_some(present.wall));
             let dated = [unix, Some(self.gateways_wall(now))].map(|unix| date.age(unix, delivery.age));
-            dated.into_iter().chain([delivery.age]).any(|age| block.covers(present, age))
+            // By radio a date is only a slot, and an age that misses an outage can't say where in that it falls.
+            let is_age_short =
+                matches!(date, Written::Slot(..)) && self.may_predate_gateway(now, delivery.age);
+            let slot = unix.filter(|_| is_age_short).and_then(|unix| Some(dated[0]..=date.most_age(unix)?));
+            let ages = dated.into_iter().chain([delivery.age]).map(|age| age..=age);
+            ages.chain(slot).any(|ages| block.covers(present, ages))
         };
         // It needs no clock to see that it was written between two that came in the block.
         let blocked = self.blocked(handle)?;

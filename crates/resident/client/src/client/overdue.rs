@@ -74,7 +74,12 @@ impl<S: Storage> Client<S> {
         let dated = date.age(unix, delivery.age).min(most_age.unwrap_or(Duration::MAX));
         let counted = delivery.age.min(dated);
         let is_plausible = |age: &Duration| age.saturating_sub(counted) < LONGEST_OUTAGE;
-        let likely = if dated > counted && (is_plausible(&dated) || matches!(date, Written::Whole(_))) {
+        let is_believed = match date {
+            Written::Whole(_) => true,
+            Written::Disputed(_) => false,
+            _ => is_plausible(&dated),
+        };
+        let likely = if dated > counted && is_believed {
             (left_at(dated), OverdueBy::Date)
         } else {
             (left_at(counted), OverdueBy::Age)

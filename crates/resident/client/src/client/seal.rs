@@ -118,7 +118,8 @@ impl<S: Storage> Client<S> {
             self.records.put(Table::Recipe, serial, &Recipe::new(&key, &binding, preamble));
             self.records.remove(Table::Envelope, serial);
         }
-        self.outbox.put(&mut self.records, serial, Outgoing { sealed: Some(sealed), ..message });
+        let by_clocks = message.by_clocks.map(|it| it.disputed_if(self.is_time_disputed(now)));
+        self.outbox.put(&mut self.records, serial, Outgoing { sealed: Some(sealed), by_clocks, ..message });
         Self::await_receipt(now, sending, message.class == Class::Emergency);
 
         self.stats.spend(Purpose::Tag, TAG_BYTES);
@@ -229,13 +230,16 @@ impl<S: Storage> Client<S> {
         stamp: Stamp,
         extras: &Extras,
     ) -> Written {
+        let earlier = self.outbox.among(message.handle, 0..=number - 1).next();
+        let may_reveal_gap = earlier.is_some() || extras.gap_expiry.is_some();
         // A date that is too early could put it above what was written before it.
         let Some(unix) = self.true_time_at_most(now) else {
-            let earlier = self.outbox.among(message.handle, 0..=number - 1).next();
-            let may_reveal_gap = earlier.is_some() || extras.gap_expiry.is_some();
             return if may_reveal_gap { self.guess_date(now, since_writing) } else { Written::Unknown };
         };
         let written = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(since_writing);
+        if may_reveal_gap && self.is_time_disputed(now) {
+            return Written::disputed(written);
+        }
         let begins_start = stamp.start.is_some_and(|(_, parent)| parent != Parent::Implied);
         let is_slow = message.class == Class::Normal
             && self.radio_wait(message.to_home).is_some_and(|wait| wait >= IDLE_WAIT || !begins_start);

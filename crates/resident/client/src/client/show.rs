@@ -137,7 +137,8 @@ impl<S: Storage> Client<S> {
         // The nodes never count more time than has passed.
         let moment = |unix, wall| Moment::before(now, wall, date.age(unix, delivery.age).max(delivery.age));
         let (unix, gateways) = (self.true_time_at_least(now), self.gateways_wall(now));
-        let is_exact = matches!(date, Written::Second(..)) && date.most_age(gateways).is_some();
+        let is_exact =
+            matches!(date, Written::Second(..) | Written::Disputed(_)) && date.most_age(gateways).is_some();
         When {
             likely: moment(unix, self.wall(now)),
             is_dated: unix.and_then(|unix| date.most_age(unix)).is_some(),

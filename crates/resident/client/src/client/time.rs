@@ -104,6 +104,17 @@ impl<S: Storage> Client<S> {
         self.clock.as_ref().is_none_or(|clock| clock.faith == Faith::Confirmed).then(|| self.wall(now))
     }
 
+    /// Whether a neighbour of the gateway has a later time than both it and this device.
+    pub(super) fn is_time_disputed(&self, now: Instant) -> bool {
+        self.neighbours_time(now) > Some(self.wall(now) + TOLERANCE)
+    }
+
+    /// Whether a message of this age may have lain on the gateway while that was off.
+    pub(super) fn may_predate_gateway(&self, now: Instant, age: Duration) -> bool {
+        let uptime = self.clock.as_ref().and_then(|clock| clock.gateways_uptime(now));
+        uptime.is_some_and(|uptime| uptime <= age + LEAST_LEAP)
+    }
+
     /// A clock that is borne out may still differ from the gateway's, and either may be the right one.
     pub(super) fn true_time_at_most(&self, now: Instant) -> Option<Instant> {
         self.true_time(now).map(|unix| self.gateways_wall(now).clamp(unix, unix + TOLERANCE))

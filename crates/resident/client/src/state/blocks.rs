@@ -21,10 +21,11 @@ pub struct Block {
 }
 
 impl Block {
-    /// By either clock, it lasted `age` ago.
-    pub fn covers(&self, now: Now, age: Duration) -> bool {
+    /// By either clock, it lasted some time among these `ages` ago.
+    pub fn covers(&self, now: Now, ages: RangeInclusive<Duration>) -> bool {
         let by = |read: fn(Now) -> Instant| {
-            (read(now) - read(self.ended) + LEAST_LEAP..=read(now) - read(self.began)).contains(&age)
+            (read(now) - read(self.ended) + LEAST_LEAP).max(*ages.start())
+                <= (read(now) - read(self.began)).min(*ages.end())
         };
         by(|at| at.steady) || by(|at| at.wall)
     }

@@ -17,6 +17,8 @@ const WHOLE: u8 = 254;
 const UNKNOWN: u8 = 255;
 /// This bit of a message's whole date makes it a guess. No second before the year 2514 has it, and it costs no byte.
 const GUESSED: u64 = 1 << 34;
+/// With that bit, this one makes it a date that is disputed. Release 0.5 takes that for a guess.
+const DISPUTED: u64 = 1 << 33;
 /// The first bytes between those, and two more, count seconds over a round of 10.6 days.
 const SECONDS: u64 = ((WHOLE - SLOTS) as u64) << 16;
 /// One more byte counts rounds, over 2.3 or 7.4 years.
@@ -42,6 +44,8 @@ pub enum Written {
     Unknown,
     /// The same, with the Unix second that a clock read. It gives no age and no order, and can only label a gap.
     Guessed(u64),
+    /// Unix seconds by the sender's clock and their gateway's, while a neighbour of that gateway has a later time.
+    Disputed(u64),
 }
 
 impl Written {
@@ -62,7 +66,11 @@ impl Written {
     }
 
     pub fn guessed(wall: Instant) -> Self {
-        Self::Guessed(seconds(wall) % GUESSED)
+        Self::Guessed(seconds(wall) % DISPUTED)
+    }
+
+    pub fn disputed(unix: Instant) -> Self {
+        Self::Disputed(seconds(unix) % DISPUTED)
     }
 
     /// As if a guess were right.
@@ -81,6 +89,7 @@ impl Written {
             Self::Whole(second) => put(&mut bytes, &(WHOLE, second)),
             Self::Unknown => bytes.push(UNKNOWN),
             Self::Guessed(second) => put(&mut bytes, &(WHOLE, second | GUESSED)),
+            Self::Disputed(second) => put(&mut bytes, &(WHOLE, second | GUESSED | DISPUTED)),
         }
         bytes
     }
@@ -90,6 +99,7 @@ impl Written {
         Ok(match Self::take(bytes)? {
             Self::Slot(slot, _) => Self::Slot(slot, Some(take(bytes)?)),
             Self::Second(second, _) => Self::Second(second, Some(take(bytes)?)),
+            Self::Whole(second) if !second & (GUESSED | DISPUTED) == 0 => Self::Disputed(second % DISPUTED),
             Self::Whole(second) if second & GUESSED != 0 => Self::Guessed(second & !GUESSED),
             other => other,
         })
@@ -126,7 +136,7 @@ impl Written {
         let (code, round, unit_s, period, ahead_s) = match self {
             Self::Slot(slot, round) => (slot.into(), round, SLOT_S, SLOTS.into(), SLOTS_AHEAD_S),
             Self::Second(second, round) => (u64::from(second), round, 1, SECONDS, SECONDS_AHEAD_S),
-            Self::Whole(second) => return Some(second..second.checked_add(1)?),
+            Self::Whole(second) | Self::Disputed(second) => return Some(second..second.checked_add(1)?),
             Self::Unknown | Self::Guessed(_) => return None,
         };
         let (code, period, ahead_s) = match round {

@@ -305,6 +305,39 @@ fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_is_labelled_and_confir
     }
 }
 
+/// A text for the radios is written a minute before the block ends, and lies for that minute on a node that is off.
+fn shown_after_an_outage_by_radio(is_readers_gateway: bool) -> Vec<String> {
+    let mut world = World::on_devices(0);
+    world.outlook = BUSY;
+    set_trust(&mut world, Trust::Blocked);
+    // It is then the middle of a date's 20 minutes.
+    world.wait(secs(4200 - (world.now - Instant::ZERO).as_secs() % 1200));
+    world.send(A, B, "during");
+    world.move_to(B, None);
+    world.now += secs(60);
+    set_trust(&mut world, Trust::Accepted);
+    world.air[0].written = world.now;
+    if is_readers_gateway {
+        world.gateway_started = world.now;
+    }
+    world.now += secs(5);
+    world.move_to(B, Some(HOME));
+    world.send(A, B, "after");
+    world.flush();
+    shown(&world)
+}
+
+#[test]
+fn a_radio_text_from_a_block_that_lay_on_the_readers_gateway_while_it_was_off_is_labelled() {
+    assert_eq!(shown_after_an_outage_by_radio(true), ["(during)", "after"]);
+}
+
+#[test]
+#[should_panic(expected = "it has no label")]
+fn known_issue_a_radio_text_from_the_end_of_a_block_that_lay_on_a_relay_that_was_off_is_labelled() {
+    assert_eq!(shown_after_an_outage_by_radio(false), ["(during)", "after"], "it has no label");
+}
+
 fn written_on_a_slow_clock_after_a_block() -> (World, harbor_client::MessageId) {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-3600, -3600);

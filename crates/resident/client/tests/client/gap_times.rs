@@ -166,6 +166,21 @@ fn a_text_that_a_restored_recipient_had_confirmed_is_not_missing_with_a_cancelle
 }
 
 #[test]
+fn a_gap_is_only_overdue_by_the_date_of_a_slow_sender_whose_gateway_has_a_neighbour_with_the_time() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
+    world.restart(A);
+    world.hear_neighbours_clock(A);
+    let next = after_a_loss(&mut world);
+    assert!(world.hand(B, &next));
+    for (hours, lateness) in [(60, Lateness::Overdue(OverdueBy::Date)), (13, Lateness::Ended)] {
+        world.wait(hours * HOUR);
+        assert_eq!(world.lateness(B), lateness);
+    }
+}
+
+/// No neighbour of that gateway has a later time.
+#[test]
 #[should_panic(expected = "it is missing early")]
 fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
     let mut world = World::on_devices(0);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{
-    Attach, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode, Train,
+    Attach, Bulletin, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode, Train,
 };
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, ResidentKey};
 use harbor_client::{
@@ -199,6 +199,12 @@ impl World {
             None => self.apps[who].handle_link_closed(),
         }
         self.pump(who);
+    }
+
+    /// The gateway says that a neighbour's clock is ahead of its own, and that one is right.
+    pub fn hear_neighbours_clock(&mut self, who: usize) {
+        let (now, later) = (self.time(who), Bulletin::LaterClock(Some(self.now)));
+        self.apps[who].handle_packet(now, ToApp::Bulletin(later)).unwrap();
     }
 
     pub fn backup(&self, who: usize) -> Phone {

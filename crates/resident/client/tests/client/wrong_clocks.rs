@@ -365,3 +365,19 @@ fn a_text_that_lay_for_days_on_a_node_that_was_off_has_its_true_age() {
         }
     }
 }
+
+#[test]
+fn two_slow_clocks_that_a_neighbour_disputed_expire_nothing_when_they_are_put_right() {
+    let mut world = World::on_devices(0);
+    switch_off(&mut world, 30);
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (-5 * DAY, -5 * DAY, world.now);
+    world.restart(A);
+    world.hear_neighbours_clock(A);
+    let id = world.send(A, B, "are you there?");
+    world.wait(secs(5));
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
+    world.restart(A);
+    assert_eq!(world.fate(A, id), ["accepted 1"]);
+    world.wait(Draft::DEFAULT_LIFETIME + secs(60));
+    assert_eq!(world.fate(A, id).last().map(String::as_str), Some("expired"));
+}
