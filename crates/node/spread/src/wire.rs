@@ -27,6 +27,8 @@ pub enum Message {
         unix_s: u32,
         is_answer: bool,
     },
+    /// Of an alert that another has replaced. The air keeps no order, so it is taken only after that one.
+    ReplacedSymbol(Symbol),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

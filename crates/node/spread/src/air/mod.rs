@@ -27,7 +27,6 @@ pub use self::election::{Member, hears};
 use self::offers::Offer;
 use self::requests::Request;
 use self::trickle::{REDUNDANCY, Trickle};
-use crate::bulletin::is_large;
 use crate::shelf::Shelf;
 use crate::wire::{Message, Summary, Wanted};
 
@@ -106,7 +105,7 @@ impl Context<'_> {
 
     /// The alerts that this node would send if it were asked, in order.
     fn listed(&self) -> Vec<BulletinId> {
-        let airable = self.shelf.alerts.live(self.now).filter(|held| held.airs_at <= self.now);
+        let airable = self.shelf.alerts.in_order(self.now).filter(|held| held.airs_at <= self.now);
         let mut ids = Vec::from_iter(airable.map(|held| held.bulletin.id));
         ids.sort_unstable();
         ids
@@ -206,7 +205,7 @@ impl Air {
 
     /// Drops whatever has become needless, and runs the timers.
     pub fn drive(&mut self, cx: &mut Context) {
-        self.offers.retain(|offer| cx.shelf.airable(cx.now, offer.fountain.bulletin.id).is_some());
+        self.drop_needless_offers(cx);
         self.requests.retain(|request| match request.wanted {
             Wanted::Bulletin(id) => !cx.shelf.knows(id),
             Wanted::PlanAfter(serial) => cx.shelf.plans.serial() == Some(serial),
@@ -222,7 +221,7 @@ impl Air {
     /// How soon it should speak, if it has anything to say.
     pub fn urgency(&self, now: Instant, shelf: &Shelf) -> Option<Urgency> {
         let flash_if = |is_pressing| if is_pressing { Urgency::Flash } else { Urgency::Routine };
-        let offer = self.due_offer(now).map(|place| self.offers[place].fountain.bulletin.packed.len());
+        let offer = self.due_offer(now).map(|place| flash_if(self.offers[place].is_pressing()));
         let first_due = self.requests.iter().map(|it| it.at).min().filter(|&at| at <= now);
         let request = first_due.map(|at| flash_if(!self.is_leaf || now - at >= LEAF_PATIENCE));
         let summary = self.trickle.is_due(now).then(|| {
@@ -232,7 +231,7 @@ impl Air {
             )
         });
         let clock = self.clock_at.filter(|&at| at <= now).map(|_| Urgency::Routine);
-        [offer.map(|length| flash_if(!is_large(length))), request, summary, clock].into_iter().flatten().min()
+        [offer, request, summary, clock].into_iter().flatten().min()
     }
 
     /// The next time at which something falls due.
@@ -247,7 +246,7 @@ impl Air {
     pub fn message(&mut self, cx: &mut Context, most_bytes: usize) -> Option<(Bytes, bool)> {
         let fits = |message: Message| Some(message.encode()).filter(|bytes| bytes.len() <= most_bytes);
         let offer = self.due_offer(cx.now);
-        let small = offer.filter(|&place| !is_large(self.offers[place].fountain.bulletin.packed.len()));
+        let small = offer.filter(|&place| self.offers[place].is_pressing());
         if let Some(place) = small {
             return self.symbol(cx.now, place, most_bytes);
         }

@@ -37,6 +37,14 @@ pub(super) struct Offer {
     /// Until it has begun, or been asked.
     pub election: Option<Election>,
     pub is_asked: bool,
+    is_replaced: bool,
+}
+
+impl Offer {
+    /// Any other waits for a lull.
+    pub fn is_pressing(&self) -> bool {
+        !self.is_replaced && !is_large(self.fountain.bulletin.packed.len())
+    }
 }
 
 fn with_spare(symbols: usize) -> usize {
@@ -44,14 +52,22 @@ fn with_spare(symbols: usize) -> usize {
 }
 
 impl Air {
-    /// A bulletin is new at this node. A large one goes only to those who ask.
+    /// A bulletin is new at this node. A large or a replaced one goes only to those who ask.
     pub fn push(&mut self, cx: &mut Context, id: BulletinId, rivals: Vec<Member>) {
         self.trickle.reset(cx.now, cx.rng.random());
         let small = cx.shelf.airable(cx.now, id).filter(|(bulletin, _)| !is_large(bulletin.packed.len()));
-        if let Some((bulletin, at)) = small {
+        if let Some((bulletin, at)) = small.filter(|_| !cx.shelf.is_replaced(id)) {
             self.offer(cx, bulletin, at, 0, Some(Election { id, rivals }));
             self.hold_election(cx, id);
         }
+    }
+
+    /// An offer also ends when its alert is replaced.
+    pub(super) fn drop_needless_offers(&mut self, cx: &Context) {
+        self.offers.retain(|offer| {
+            let id = offer.fountain.bulletin.id;
+            cx.shelf.airable(cx.now, id).is_some() && cx.shelf.is_replaced(id) == offer.is_replaced
+        });
     }
 
     /// No `symbols` is all of them.
@@ -67,7 +83,15 @@ impl Air {
         fountain.skip(cx.rng.random());
         let count = fountain.count();
         let symbols = with_spare(if symbols == 0 { count } else { symbols.min(count) });
-        self.offers.push(Offer { fountain, symbols, at, is_asked: election.is_none(), election });
+        let is_replaced = cx.shelf.is_replaced(fountain.bulletin.id);
+        self.offers.push(Offer {
+            fountain,
+            symbols,
+            at,
+            is_asked: election.is_none(),
+            election,
+            is_replaced,
+        });
     }
 
     fn hold_election(&mut self, cx: &mut Context, id: BulletinId) {
@@ -116,18 +140,19 @@ impl Air {
         if offer.is_asked { offer.at.max(rested_at) } else { offer.at }
     }
 
-    /// The most pressing of the offers that are due: pushes, then alerts, then the shortest.
+    /// The most pressing of the offers that are due: pushes, then alerts, then the shortest. Replaced alerts go last.
     pub(super) fn due_offer(&self, now: Instant) -> Option<usize> {
         let due = self.offers.iter().enumerate().filter(|(_, offer)| self.ready_at(offer) <= now);
-        due.min_by_key(|(_, it)| (it.is_asked, !it.fountain.bulletin.is_alert(), it.symbols))
+        due.min_by_key(|(_, it)| (it.is_replaced, it.is_asked, !it.fountain.bulletin.is_alert(), it.symbols))
             .map(|(place, _)| place)
     }
 
     pub(super) fn symbol(&mut self, now: Instant, place: usize, most_bytes: usize) -> Option<(Bytes, bool)> {
         let offer =
             Some(&mut self.offers[place]).filter(|offer| offer.fountain.message_bytes() <= most_bytes)?;
+        let message = if offer.is_replaced { Message::ReplacedSymbol } else { Message::Symbol };
         let (bytes, is_alert) =
-            (Message::Symbol(offer.fountain.next(now)).encode(), offer.fountain.bulletin.is_alert());
+            (message(offer.fountain.next(now)).encode(), offer.fountain.bulletin.is_alert());
         (offer.symbols, offer.election) = (offer.symbols - 1, None);
         self.offers.retain(|offer| offer.symbols > 0);
         let airtime = self.frame.mul_f64(bytes.len() as f64 / self.room_bytes as f64);

@@ -34,8 +34,8 @@ pub struct Held {
     pub airs_at: Instant,
     /// How far this node's wall clock was ahead of the alert's date and age, when that age was last whole.
     lead_s: Option<u32>,
-    /// Another key's version holds. This one is kept for that key's revocation, but would sound if it spread first.
-    is_replaced: bool,
+    /// Another key's version holds. This one is kept for its dossier and for that key's revocation, but would sound if it spread first.
+    pub is_replaced: bool,
 }
 
 /// The least that an alert's age can be, and the most if there is any telling.
@@ -132,16 +132,21 @@ impl Alerts {
         self.ledger.iter().any(|(held, _)| held.line == alert.line)
     }
 
+    /// Whether it has a later version, of any key.
+    pub fn has_passed(&self, alert: &Signed) -> bool {
+        self.ledger.iter().any(|(held, _)| held.replaces(alert))
+    }
+
     pub fn get(&self, id: BulletinId) -> Option<&Held> {
         self.ledger.iter().find(|(alert, _)| alert.id == id).map(|(_, held)| held)
     }
 
-    /// Those for the air, which keeps no order.
+    /// Those that nothing has replaced.
     pub fn live(&self, now: Instant) -> impl Iterator<Item = &Held> {
         self.unexpired(now).filter(|held| !held.is_replaced)
     }
 
-    /// Those for a link or a stick, where each replaced one can follow what replaced it.
+    /// With each replaced one after what replaced it.
     pub fn in_order(&self, now: Instant) -> impl Iterator<Item = &Held> {
         self.live(now).chain(self.unexpired(now).filter(|held| held.is_replaced))
     }

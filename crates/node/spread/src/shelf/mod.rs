@@ -75,6 +75,8 @@ pub struct Shelf {
     pub plans: Plans,
     pub clocks: Clocks,
     declined: VecDeque<BulletinId>,
+    /// Replaced alerts that have come by air ahead of what replaced them.
+    early: VecDeque<(Signed, Bulletin)>,
     /// Records that can't be judged until the driver has given its plan.
     undecided: Vec<Record>,
     pub changes: VecDeque<Change>,
@@ -82,13 +84,35 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(plan: &Plan) -> Self {
-        let (plans, clocks, declined, undecided, changes) = Default::default();
-        Self { alerts: Alerts::new(plan), plans, clocks, declined, undecided, changes }
+        let (plans, clocks, declined, early, undecided, changes) = Default::default();
+        Self { alerts: Alerts::new(plan), plans, clocks, declined, early, undecided, changes }
     }
 
     /// Whether it is no use to hear of it.
     pub fn knows(&self, id: BulletinId) -> bool {
-        self.alerts.get(id).is_some() || self.plans.get(id).is_some() || self.declined.contains(&id)
+        self.alerts.get(id).is_some()
+            || self.plans.get(id).is_some()
+            || self.declined.contains(&id)
+            || self.early.iter().any(|(it, _)| it.id == id)
+    }
+
+    pub fn is_replaced(&self, id: BulletinId) -> bool {
+        self.alerts.get(id).is_some_and(|held| held.is_replaced)
+    }
+
+    /// Keeps back an alert that is said to be replaced, and returns anything else.
+    pub fn put_by(&mut self, bulletin: Bulletin) -> Option<Bulletin> {
+        let Some(Content::Alert(bytes)) = bulletin.unpack() else { return Some(bulletin) };
+        let Ok(signed) = self.alerts.open(bytes) else { return Some(bulletin) };
+        self.early.truncate(MOST_DECLINED - 1);
+        self.early.push_front((signed, bulletin));
+        None
+    }
+
+    /// One of those that can no longer sound.
+    pub fn poll_passed(&mut self) -> Option<Bulletin> {
+        let place = self.early.iter().position(|(it, _)| self.alerts.has_passed(it))?;
+        self.early.remove(place).map(|(_, bulletin)| bulletin)
     }
 
     /// Whether it is an update that has expired at this age, and would replace nothing here.
@@ -103,7 +127,7 @@ impl Shelf {
 
     /// A bulletin to send on the air, and from when that is allowed.
     pub fn airable(&self, now: Instant, id: BulletinId) -> Option<(Bulletin, Instant)> {
-        let alert = self.alerts.live(now).find(|held| held.bulletin.id == id);
+        let alert = self.alerts.in_order(now).find(|held| held.bulletin.id == id);
         alert
             .map(|held| (held.bulletin.clone(), held.airs_at))
             .or_else(|| Some((self.plans.get(id)?.clone(), now)))
@@ -161,6 +185,7 @@ impl Shelf {
         self.alerts.follow(plan, &mut self.changes);
         self.clocks.retain(|node| plan.key(node).is_some());
         self.declined.clear();
+        self.early.clear();
     }
 
     /// Takes up a record at the start.

@@ -19,7 +19,8 @@ const LARGEST_BYTES: usize = 1000;
 
 impl Spread {
     pub(super) fn send_over_borders(&mut self, now: Instant, bulletin: &Bulletin) {
-        let may_air = self.shelf.airable(now, bulletin.id).is_some_and(|(_, at)| at <= now);
+        let may_air = self.shelf.airable(now, bulletin.id).is_some_and(|(_, at)| at <= now)
+            && !self.shelf.is_replaced(bulletin.id);
         if !may_air || !bulletin.is_alert() || bulletin.packed.len() > LARGEST_BYTES {
             return;
         }

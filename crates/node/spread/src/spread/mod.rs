@@ -309,6 +309,10 @@ impl Spread {
 
     /// Runs the timers, and works out what is due and when to look again.
     fn review(&mut self, now: Instant) {
+        while let Some(bulletin) = self.shelf.poll_passed() {
+            let taken = self.shelf.take(now, bulletin);
+            _ = self.pass_on(now, taken, None);
+        }
         self.shelf.alerts.drive(now, &mut self.shelf.changes);
         self.airs.values_mut().for_each(|(port, air)| air.drive(context!(self, now, *port)));
         self.links.values_mut().for_each(|link| link.drive(now));

@@ -69,7 +69,10 @@ impl Rider for Spread {
             (Some(Message::Clock { unix_s, is_answer }), ..) => {
                 self.hear_clock(now, way, from, unix_s, is_answer)
             }
-            (Some(Message::Symbol(symbol)), ..) => return self.hear_symbol(now, way, from, symbol),
+            (Some(Message::Symbol(symbol)), ..) => return self.hear_symbol(now, way, from, symbol, false),
+            (Some(Message::ReplacedSymbol(symbol)), ..) => {
+                return self.hear_symbol(now, way, from, symbol, true);
+            }
             (Some(Message::Summary(summary)), Some((port, air)), _) => {
                 air.hear_summary(context!(self, now, *port), from, &summary);
                 summary.alerts.iter().for_each(|&id| self.hear_holder(from, id));
@@ -161,7 +164,14 @@ impl Spread {
         }
     }
 
-    fn hear_symbol(&mut self, now: Instant, way: Way, from: NodeId, mut symbol: Symbol) -> bool {
+    fn hear_symbol(
+        &mut self,
+        now: Instant,
+        way: Way,
+        from: NodeId,
+        mut symbol: Symbol,
+        is_replaced: bool,
+    ) -> bool {
         symbol.is_age_whole &= !self.links.get(&way).is_some_and(Link::is_foreign);
         let (id, length) = (symbol.id, symbol.length as usize);
         if let Some((port, air)) = self.airs.get_mut(&way) {
@@ -179,6 +189,8 @@ impl Spread {
             (Progress::Lacks(_), None) => {}
             (Progress::Whole(bulletin), _) => {
                 self.assemblies.forget(id);
+                let due = if is_replaced { self.shelf.put_by(bulletin) } else { Some(bulletin) };
+                let Some(bulletin) = due else { return true };
                 let taken = self.shelf.take(now, bulletin);
                 return self.pass_on(now, taken, Some((way, from))) != Err(Rejection::Damaged);
             }

@@ -122,7 +122,7 @@ fn cancellation_of(warning: &Signed) -> Signed {
 }
 
 #[test]
-fn a_warning_that_a_colleague_has_cancelled_spreads_only_if_they_are_revoked() {
+fn a_warning_that_a_colleague_has_cancelled_follows_its_cancellation_and_holds_only_if_they_are_revoked() {
     let (mut region, flood) = (chain(3), alert(0, [1000, 0], Some("Leave the lower town")));
     let (mut net, cancellation) = (Net::new(&region), cancellation_of(&flood));
     net.sites[2].is_deaf = true;
@@ -140,7 +140,8 @@ fn a_warning_that_a_colleague_has_cancelled_spreads_only_if_they_are_revoked() {
     let late = alert(1, [2000, 0], Some("From the old laptop"));
     issue(&mut net, 1, &late);
     assert!(net.sites[1].told.contains(&Bulletin::Declined { id: late.id, retry_after: None }));
-    assert_holds(&mut net, 2, &[&cancellation]);
+    assert_eq!(alerts_told(&net, 2).first(), Some(cancellation.bytes()));
+    assert_holds(&mut net, 2, &[&cancellation, &flood]);
 
     net.ask(0, BulletinRequest::Publish(sign(&region, 3)));
     net.run(HOUR_S);
@@ -148,8 +149,7 @@ fn a_warning_that_a_colleague_has_cancelled_spreads_only_if_they_are_revoked() {
 }
 
 #[test]
-#[should_panic = "the order is missing"]
-fn known_issue_a_radio_node_that_heard_only_a_thiefs_cancellation_lacks_the_order_until_it_hears_again() {
+fn a_radio_node_that_first_heard_of_an_order_after_a_thief_cancelled_it_has_it_when_he_is_revoked() {
     let (mut region, flood) = (chain(3), alert(0, [1000, 0], Some("Leave the lower town")));
     let mut net = Net::new(&region);
     net.sites[2].is_deaf = true;
