@@ -22,6 +22,7 @@ use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
 use crate::data::remnants::RemnantsFile;
 use crate::data::second::Second;
+use crate::data::second_alerts::SecondAlerts;
 use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::imports::Imports;
@@ -68,6 +69,7 @@ pub struct Daemon {
     remnants: RemnantsFile,
     radio_remnants: RemnantsFile,
     second: Second,
+    second_alerts: SecondAlerts,
     logbook: Logbook,
     problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
@@ -173,9 +175,11 @@ impl Daemon {
         tokio::spawn(courier.clone().make_rounds());
         let worked = Worked::open(data);
         let copying = problems.concern("plan", "copy").into();
+        let (second_alerts, alerts) = SecondAlerts::open(&setup.config);
 
         let mut daemon = Self {
             node,
+            second_alerts,
             adopting: problems.concern("plan", "newest").into(),
             gaps: setup.report_on(&problems, &copying),
             copying,
@@ -210,6 +214,7 @@ impl Daemon {
             Some(setup) => daemon.take_up(setup),
             None => daemon.open_modems(),
         }
+        daemon.node.restore_alerts(daemon.uptime.now(), &alerts);
         harbor_system::release_freed_memory();
         Ok(daemon)
     }
@@ -345,6 +350,9 @@ impl Daemon {
         }
         if let Some(bytes) = self.node.poll_radio_remnants(now) {
             self.radio_remnants.replace(bytes);
+        }
+        if let Some(records) = self.node.poll_alerts(now) {
+            self.second_alerts.replace(records);
         }
         while let Some(letter) = self.node.poll_second_folder() {
             self.second.send(letter);

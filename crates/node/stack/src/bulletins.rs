@@ -29,6 +29,8 @@ pub(crate) struct Bulletins {
     /// Records that go once those which replace them are durable, as a crash could keep a removal and tear a write.
     outdated: Vec<Key>,
     next_write: Instant,
+    /// The driver has yet to be given the alerts as they now are.
+    have_alerts_changed: bool,
     driven_at: Instant,
     /// Apps whose proof the node has yet to answer, and those that it has attached.
     proving: BTreeMap<App, ResidentKey>,
@@ -45,6 +47,10 @@ pub(crate) struct Bulletins {
 
 fn for_apps(signed: &Bytes, ages: Ages) -> Bulletin {
     Bulletin::Alert { signed: signed.clone(), age: ages.least, oldest: ages.most }
+}
+
+fn encode(record: &Record) -> Vec<u8> {
+    postcard::to_extend(record, vec![BULLETIN_RECORD]).expect("a vector always has room")
 }
 
 impl Bulletins {
@@ -68,6 +74,7 @@ impl Bulletins {
             unwritten,
             outdated,
             next_write,
+            have_alerts_changed: true,
             driven_at: now,
             proving,
             attached,
@@ -84,6 +91,14 @@ impl Bulletins {
         let mut records: Vec<Record> = records.iter().filter_map(decode).collect();
         records.sort_by_key(|record| !matches!(record, Record::Plan { .. }));
         records.into_iter().for_each(|record| self.spread.get_mut().take_in(now, record));
+    }
+
+    pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
+        std::mem::take(&mut self.have_alerts_changed).then_some(())?;
+        let records = self.spread.get_mut().alerts(now).map(|(alert, ages)| {
+            encode(&Record::Alert { signed: alert.bytes().clone(), age_s: ages.least.as_secs() as u32 })
+        });
+        Some(records.collect())
     }
 
     /// Sees each packet from an app, and gives back any that is for the node.
@@ -202,6 +217,7 @@ impl Bulletins {
             let mut tell_all = |bulletin: Bulletin| {
                 self.outputs.extend(self.attached.keys().map(|&app| (app, bulletin.clone())))
             };
+            self.have_alerts_changed |= matches!(change, Change::Keep(..) | Change::Forget(_));
             match change {
                 Change::Keep(id, record) => (_, self.next_write) = (self.unwritten.insert(id, record), now),
                 Change::Forget(id) => {
@@ -219,8 +235,7 @@ impl Bulletins {
         if self.deadline().is_some_and(|at| at <= now) {
             self.next_write = now + WRITE_PAUSE;
             self.unwritten.retain(|&id, record| {
-                let bytes =
-                    postcard::to_extend(record, vec![BULLETIN_RECORD]).expect("a vector always has room");
+                let bytes = encode(record);
                 let written = match self.stored.get(&id) {
                     Some(&key) => store.replace(key, &bytes).map(|()| key),
                     None => store.put(&bytes),

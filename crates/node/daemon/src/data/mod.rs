@@ -16,6 +16,7 @@ mod renaming;
 pub(crate) mod roll;
 mod salvage;
 pub(crate) mod second;
+pub(crate) mod second_alerts;
 pub(crate) mod second_plans;
 pub(crate) mod spare;
 mod writer;
