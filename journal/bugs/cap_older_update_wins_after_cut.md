@@ -9,3 +9,5 @@ A tester, which is a model, found it. Two alerters opened two updates across a c
 **Test.** `checks/bugs` has the script `cap_older_update_wins_after_cut`, which fails on 0.5.0. See also `the_later_of_two_files_holds_whoever_signed_last_across_a_cut` in the engine's `tests/alerts/colleagues.rs`.
 
 **Cost and what is left.** The mark takes 12 bytes. Where the files began separate threads, a reader's app hides the earlier if the later refers to it. Otherwise only the running app of the alerter who read the later one reconciles them.
+
+That fix has since given way to [one rule that every reader applies](../incidents-by-readers.md), which needs no alerter's app to run.

@@ -14,4 +14,6 @@
 
 **Repeats.** 3 of 3, and 2 of 2 on 0.5.0. The control passed 1 of 1.
 
-**It is open,** and no fix has been tried. Its script, `second_update_across_cut_cancels_order`, is expected to fail.
+**Fix.** No app signs a displaced order again. [Readers work out what the files leave](../incidents-by-readers.md), which also has the cost.
+
+**Tests.** The script of this name, and `an_incidents_files_give_one_result_in_any_order_and_by_any_alerters`.

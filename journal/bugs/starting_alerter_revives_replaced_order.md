@@ -16,4 +16,6 @@
 
 **Repeats.** 2 of 2. The control and 0.5.0 each passed 1 of 1.
 
-**It is open,** and no fix has been tried. Its script, `starting_alerter_revives_replaced_order`, is expected to fail.
+**Fix.** No app signs a displaced order again. [Readers work out what the files leave](../incidents-by-readers.md), which also has the cost.
+
+**Tests.** The script of this name, and `an_incidents_files_give_one_result_in_any_order_and_by_any_alerters`.

@@ -4,33 +4,15 @@ is cancelled. (CONTROL: the link stays up.)"""
 
 import time
 
-from apps import resident, take_plan
-from calls_rig import alerts, cables, keep_apart, start
+from calls_rig import alerts
 from desks import attach
-from office import box, cap, headlines, placed_info, two_shores
-from regions import sign
-from rig import CONTROL, finish, harbor, until
+from office import cap, headlines, placed_info
+from rig import CONTROL, finish, until
+from shores import BOTH, NORTH, SENT, SOUTH, issue, start_apart
 
-two_shores()
-harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
-sign(), take_plan("desk", "night")
-set_link = cables("north", "south")
-resident("nia", "north"), resident("sam", "south")
-keep_apart(north=["desk", "nia"], south=["night", "sam"])
-start("north", "south")
+set_link = start_apart()
 attach("desk", 0)
 attach("night", 1), attach("nia", 2)
-BOTH, NORTH, SOUTH = ("Both shores", box(43.9, 44.4)), ("North", box(44.2, 44.4)), ("South", box(43.9, 44.1))
-SENT = {"one": -30, "two": -25, "three": -20, "four": -15, "five": -10}
-
-
-def issue(who, name, kind, references, *blocks):
-    infos = [placed_info(words, *place) for words, place in blocks]
-    done = cap(name, SENT[name], kind, [(it, SENT[it]) for it in references], *infos, who=who)
-    assert done.returncode == 0, done.stderr
-    time.sleep(4)
-
-
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
 assert until(lambda: alerts("night"), 30)
 if not CONTROL:

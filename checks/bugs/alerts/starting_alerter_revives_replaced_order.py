@@ -4,32 +4,19 @@ and does nothing else. Right: the north stays clear. Her app signs the replaced 
 
 import time
 
-from apps import resident, take_plan
+from apps import resident
 from calls_rig import alerts, keep_apart, start
 from desks import attach
-from office import box, cap, headlines, placed_info, two_shores
-from regions import sign
-from rig import CONTROL, finish, harbor, stop, until
+from office import headlines
+from rig import CONTROL, finish, stop, until
+from shores import BOTH, NORTH, issue, two_alerters
 
-two_shores()
-harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
-sign(), take_plan("desk", "night")
+two_alerters()
 resident("nia", "north"), resident("sam", "south")
 keep_apart(north=["desk", "nia"], south=["night", "sam"])
 start("north", "south")
 day = attach("desk", 0)
 night, _ = attach("night", 1), attach("nia", 2)
-BOTH, NORTH, SOUTH = ("Both shores", box(43.9, 44.4)), ("North", box(44.2, 44.4)), ("South", box(43.9, 44.1))
-SENT = {"one": -30, "two": -25, "three": -20, "four": -15, "five": -10}
-
-
-def issue(who, name, kind, references, *blocks):
-    infos = [placed_info(words, *place) for words, place in blocks]
-    done = cap(name, SENT[name], kind, [(it, SENT[it]) for it in references], *infos, who=who)
-    assert done.returncode == 0, done.stderr
-    time.sleep(4)
-
-
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
 issue("desk", "two", "Update", ["one"], ("Leave now", BOTH))
 stop(day)

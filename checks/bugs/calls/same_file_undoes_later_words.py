@@ -3,20 +3,14 @@ The south's opens that same Update a little later. The link comes back. Right: a
 
 import time
 
-from apps import app, lines, resident, take_plan
-from calls_rig import alerts, cables, keep_apart, start
+from apps import app, lines
+from calls_rig import alerts
 from desks import attach
-from office import box, cap, headlines, placed_info, two_shores
-from regions import sign
-from rig import CONTROL, finish, harbor, until
+from office import box, cap, headlines, placed_info
+from rig import CONTROL, finish, until
+from shores import start_apart
 
-two_shores()
-harbor("region", "alerter", "cove.toml", "South desk", resident("night", "south"))
-sign(), take_plan("desk", "night")
-set_link = cables("north", "south")
-resident("nia", "north"), resident("sam", "south")
-keep_apart(north=["desk", "nia"], south=["night", "sam"])
-start("north", "south")
+set_link = start_apart()
 attach("desk", 0), attach("night", 1), attach("nia", 2)
 WARNING = placed_info("Flood warning", "Both shores", box(43.9, 44.4))
 assert cap("one", -30, "Alert", [], WARNING).returncode == 0

@@ -69,7 +69,9 @@ impl<'a> Facts<'a> {
             // One alert may have only a part of its message's area, so this replaces no sibling.
             let Some(bare) = source.message(dossier.is_test, Nodes::new()) else { continue };
             let mut is_told = false;
-            for told in facts.messages.iter_mut().filter(|it| it.name == bare.name) {
+            for told in
+                facts.messages.iter_mut().filter(|it| (it.name, it.is_test) == (bare.name, bare.is_test))
+            {
                 let more = bare.ancestors.iter().filter(|id| !told.ancestors.contains(id));
                 told.ancestors.extend(Vec::from_iter(more));
                 is_told = true;
@@ -88,7 +90,10 @@ impl<'a> Facts<'a> {
         let whole = Incident::of(&message, &self.messages);
         // What an alerter does with no file ranks by when it was signed.
         let was_told_before = |other| {
-            let tells = |it: &Carrier| it.names.contains(&other) || it.source.file() == Some(other);
+            let tells = |it: &Carrier| {
+                it.dossier.is_test == dossier.is_test
+                    && (it.names.contains(&other) || it.source.file() == Some(other))
+            };
             other != name && self.carriers.iter().any(|it| it.signed.rank() <= signed.rank() && tells(it))
         };
         let incident = whole.without(&|other| dossier.is_by_hand && was_told_before(other));
@@ -112,7 +117,11 @@ impl<'a> Facts<'a> {
         for later in incident.members().filter(|it| it.worded_until_s > 0 && it.name != message.name) {
             let mut lacking = lost.clone();
             lacking.retain(|&node| {
-                later.covers(node) && !self.carriers.iter().any(|it| it.settles(later, node))
+                later.covers(node)
+                    && !self
+                        .carriers
+                        .iter()
+                        .any(|it| it.dossier.is_test == later.is_test && it.settles(later, node))
             });
             if !lacking.is_empty() {
                 lacking = incident.remains(later, lacking);
@@ -130,6 +139,9 @@ impl<'a> Facts<'a> {
 impl Carrier<'_> {
     /// Whether it takes the other's place at that node, whatever the messages say.
     fn takes(&self, other: &Self, node: NodeId) -> bool {
+        if self.dossier.is_test != other.dossier.is_test {
+            return false;
+        }
         let is_same_file = self.source.file() == other.source.file();
         let is_later = self.signed.line == other.signed.line && self.signed.rank() > other.signed.rank();
         if self.dossier.is_by_hand && is_later {

@@ -96,6 +96,10 @@ impl Source {
         postcard::from_bytes(plain.get(1..)?.as_flattened()).ok()
     }
 
+    pub fn without_dossier(self) -> Self {
+        Self { references: self.ancestors().to_vec(), ..self }
+    }
+
     pub fn with(mut self, dossier: &Dossier) -> Self {
         let mut plain = encode(dossier, Id::default().into());
         plain.resize(plain.len().next_multiple_of(size_of::<Id>()), 0);

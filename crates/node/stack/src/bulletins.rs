@@ -93,14 +93,6 @@ impl Bulletins {
         records.into_iter().for_each(|record| self.spread.get_mut().take_in(now, record));
     }
 
-    pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
-        std::mem::take(&mut self.have_alerts_changed).then_some(())?;
-        let records = self.spread.get_mut().alerts(now).map(|(alert, ages)| {
-            encode(&Record::Alert { signed: alert.bytes().clone(), age_s: ages.least.as_secs() as u32 })
-        });
-        Some(records.collect())
-    }
-
     /// Sees each packet from an app, and gives back any that is for the node.
     pub fn handle_app(
         &mut self,
@@ -272,6 +264,22 @@ impl Bulletins {
     /// For writing. The spread has its own.
     pub fn deadline(&self) -> Option<Instant> {
         (!self.unwritten.is_empty()).then_some(self.next_write)
+    }
+}
+
+impl<D: Disk> crate::Stack<D> {
+    /// The records of all live alerts, if those have changed. The driver keeps them apart from the store.
+    pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
+        std::mem::take(&mut self.bulletins.have_alerts_changed).then_some(())?;
+        let records = self.bulletins.spread.get_mut().alerts(now).map(|(alert, ages)| {
+            encode(&Record::Alert { signed: alert.bytes().clone(), age_s: ages.least.as_secs() as u32 })
+        });
+        Some(records.collect())
+    }
+
+    /// Takes them in at a start, once the node has its newest plan.
+    pub fn restore_alerts(&mut self, now: Instant, records: &[Vec<u8>]) {
+        self.bulletins.take_in(now, records);
     }
 }
 

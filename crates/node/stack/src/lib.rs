@@ -346,16 +346,6 @@ impl<D: Disk> Stack<D> {
         (taken, self.node.store_mut().mark())
     }
 
-    /// The records of all live alerts, if those have changed. The driver keeps them apart from the store.
-    pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
-        self.bulletins.poll_alerts(now)
-    }
-
-    /// Takes them in at a start, once the node has its newest plan.
-    pub fn restore_alerts(&mut self, now: Instant, records: &[Vec<u8>]) {
-        self.bulletins.take_in(now, records);
-    }
-
     pub fn is_store_failing(&mut self) -> bool {
         self.node.store_mut().stats().failing
     }

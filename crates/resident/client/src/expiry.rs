@@ -100,12 +100,6 @@ impl Expiry {
         (now.steady - now.counted).saturating_sub(self.due.0.steady - self.due.0.counted)
     }
 
-    /// If the clocks that it was made by are disputed, their leap shows nothing.
-    pub fn disputed_if(mut self, is_disputed: bool) -> Self {
-        self.due.0.may_both_be_slow |= is_disputed;
-        self
-    }
-
     pub fn with_told(self, told: Lateness) -> Self {
         Self { told, ..self }
     }

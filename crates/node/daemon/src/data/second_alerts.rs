@@ -16,7 +16,7 @@ use crate::Config;
 
 const EXTENSION: &str = "alerts";
 /// The last character is the version. The store's records follow, in postcard.
-const MAGIC: &[u8] = b"HARBORW1";
+const MAGIC: &[u8] = b"HARBORL1";
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 const WRITE_PAUSE: Duration = Duration::from_secs(60);
 

@@ -118,8 +118,7 @@ impl<S: Storage> Client<S> {
             self.records.put(Table::Recipe, serial, &Recipe::new(&key, &binding, preamble));
             self.records.remove(Table::Envelope, serial);
         }
-        let by_clocks = message.by_clocks.map(|it| it.disputed_if(self.is_time_disputed(now)));
-        self.outbox.put(&mut self.records, serial, Outgoing { sealed: Some(sealed), by_clocks, ..message });
+        self.outbox.put(&mut self.records, serial, Outgoing { sealed: Some(sealed), ..message });
         Self::await_receipt(now, sending, message.class == Class::Emergency);
 
         self.stats.spend(Purpose::Tag, TAG_BYTES);

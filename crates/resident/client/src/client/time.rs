@@ -87,7 +87,11 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn readings(&self, now: Instant) -> Readings {
-        self.clock.as_ref().map_or(Readings::true_at(now), |clock| clock.readings(now))
+        let Some(mut readings) = self.clock.as_ref().map(|clock| clock.readings(now)) else {
+            return Readings::true_at(now);
+        };
+        readings.may_both_be_slow |= self.is_time_disputed(now);
+        readings
     }
 
     /// What the wall clock reads, right or wrong.

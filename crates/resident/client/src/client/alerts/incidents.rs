@@ -1,6 +1,6 @@
 //! Alerts that carry CAP messages: what their rulings mean for this resident, and the dossiers of this app's own.
 
-use harbor_alert::{Ending, Messages, Nodes, Ruling, Signed, Source, Version};
+use harbor_alert::{Ending, Messages, Nodes, Ruling, Signed, Source, Version, Warning};
 use harbor_bundle::Instant;
 
 use super::{AlertStanding, KnownAlert, Note, last_warning, unix};
@@ -61,6 +61,11 @@ impl<S: Storage> Client<S> {
         own.iter().chain(note.ended.as_deref()).any(|it| self.is_in(&it.area))
     }
 
+    /// An evacuee may have one warning for her home, and another for where she is.
+    pub(super) fn are_for_one_place(&self, a: &Warning, b: &Warning) -> bool {
+        self.own_nodes().any(|node| a.area.contains(node) && b.area.contains(node))
+    }
+
     /// Whether another alert tells this resident what has become of this one.
     fn is_succeeded(&self, signed: &Signed) -> bool {
         let place = |it: &Signed| {
@@ -72,6 +77,8 @@ impl<S: Storage> Client<S> {
                 && place(other) > place(signed)
                 && (self.warns_me(other) || self.has_warned_me(other, note))
                 && !self.is_replaced(other)
+                && (other.alert().warning.iter().chain(note.ended.as_deref()))
+                    .any(|it| signed.alert().warning.is_some_and(|own| self.are_for_one_place(&own, it)))
         })
     }
 
@@ -117,7 +124,9 @@ impl<S: Storage> Client<S> {
         let source = source.or(before.extras.source)?;
         let mut dossier = source.dossier().filter(|_| !is_by_hand).unwrap_or_default();
         (dossier.is_test, dossier.is_by_hand) = (is_test, dossier.is_by_hand || is_by_hand);
-        if let Some((name, warning)) = source.file().zip(before.warning).filter(|_| is_by_hand) {
+        // An area that was chosen by hand may take in the file's other parts.
+        let ends_file = is_by_hand && earlier.dossier().is_none_or(|it| !it.is_by_hand);
+        if let Some((name, warning)) = source.file().zip(before.warning).filter(|_| ends_file) {
             dossier.endings.push(Ending { name, early_blocks: source.early_blocks, area: warning.area });
         }
 

@@ -195,9 +195,10 @@ impl<S: Storage> Client<S> {
         let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
         let bare = Extras { origin: extras.origin, ..Extras::default() };
         let least = Extras { lead_s: extras.lead_s, first_dated_s: extras.first_dated_s, ..bare.clone() };
+        let brief = Extras { source: extras.source.clone().map(Source::without_dossier), ..extras.clone() };
         let signed = match sign(extras) {
-            // Its words come first, and then its end.
-            Err(AlertError::TooLarge) => sign(least).or_else(|_| sign(bare))?,
+            // Its words come first, then its end, and then the name of its file.
+            Err(AlertError::TooLarge) => sign(brief).or_else(|_| sign(least)).or_else(|_| sign(bare))?,
             signed => signed?,
         };
         if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }

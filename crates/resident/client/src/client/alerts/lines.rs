@@ -61,7 +61,7 @@ impl<S: Storage> Client<S> {
     /// that is free.
     pub(super) fn number_of(&self, signed: &Signed) -> u32 {
         let is_aside = |it: &Signed| {
-            self.head(it.line).is_some_and(|(head, _)| head.id != it.id)
+            self.head(it.line).is_some_and(|(head, _)| head.id != it.id || self.is_number_ambiguous(head))
                 && self.is_valid(it)
                 && !self.is_replaced(it)
         };
@@ -77,11 +77,30 @@ impl<S: Storage> Client<S> {
         number
     }
 
+    /// Where a colleague has gone on with this app's own version of a line, if that is in another.
+    fn moved_to(&self, line: Line) -> Option<Line> {
+        let all = || self.alerts.ledger.iter().map(|(it, _)| it);
+        let own = all().find(|it| it.line == line && it.thread.key == self.card().key)?;
+        all().find(|it| it.line != line && it.replaces(own) && self.is_valid(it)).map(|it| it.line)
+    }
+
+    /// An alerter must never revise one order by a number that she had for another.
+    fn is_number_ambiguous(&self, head: &Signed) -> bool {
+        let has_rival = || {
+            self.unreplaced(head.line).any(|(it, _)| it.id != head.id && self.is_valid(it) && self.holds(it))
+        };
+        head.thread.key != self.card().key
+            && self.is_alerter()
+            && (self.moved_to(head.line).is_some() || has_rival())
+    }
+
     /// The alert that this app means by a number.
     pub(super) fn numbered(&self, number: u32) -> Option<&(Signed, Note)> {
         let is_it = |(it, _): &&(Signed, Note)| it.line.begun_s != number && self.number_of(it) == number;
         match self.line_begun_at(number) {
-            Some(line) => self.head(line),
+            Some(line) => {
+                self.head(self.moved_to(line).unwrap_or(line)).filter(|(it, _)| !self.is_number_ambiguous(it))
+            }
             None => self.alerts.ledger.iter().find(is_it),
         }
     }

@@ -177,8 +177,14 @@ impl<S: Storage> Client<S> {
         let latest = self.alerts.ledger.iter().filter(move |(signed, _)| !is_void(signed));
         let ruled =
             latest.filter_map(move |(it, note)| self.as_ruled(now, self.describe_alert(now, it, note), note));
-        // One that stood beside its line's head is listed only while it holds.
-        ruled.filter(|it| it.number == it.signed.line.begun_s || it.standing != AlertStanding::Cancelled)
+        // One that stood beside its line's head is listed while it holds, or while the head doesn't tell of its end.
+        let is_head_in_force =
+            |it: &KnownAlert| self.head(it.signed.line).is_some_and(|(head, _)| self.warns_me(head));
+        ruled.filter(move |it| {
+            it.number == it.signed.line.begun_s
+                || it.standing != AlertStanding::Cancelled
+                || it.is_here && !self.is_alerter() && is_head_in_force(it)
+        })
     }
 
     pub fn mark_alert_read(&mut self, now: Instant, id: BulletinId) {

@@ -35,8 +35,9 @@ impl<S: Storage> Client<S> {
 
     /// The alert in which a lost warning goes on. Across a cut, a colleague may have kept it going in the same line.
     fn successor(&self, signed: &Signed, note: &Note) -> Option<&Signed> {
-        self.lost_warning(signed, note)?;
-        let beside = self.head(signed.line).map(|(head, _)| head);
+        let lost = self.lost_warning(signed, note)?;
+        let is_for_it = |it: &&Signed| it.alert().warning.is_some_and(|it| self.are_for_one_place(lost, &it));
+        let beside = self.head(signed.line).map(|(head, _)| head).filter(is_for_it);
         (beside.filter(|head| self.warns_me(head) && !self.is_replaced(signed) && self.is_valid(signed)))
             .or_else(|| self.held_sequel(signed, &self.sequel_for_me(signed, note)?))
     }
