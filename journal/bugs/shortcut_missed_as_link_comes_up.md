@@ -6,10 +6,6 @@
 
 **Cause.** The link brought her note before it counted as a way, and only the note made a node look for a shortcut.
 
-**Fix.** A change of routes does so too, once for each bundle.
+**It is open.** We had a change of routes look for a shortcut too, which cured this trial. With that, trial 51007570 took 16.7 hours, where its test allows 16, so the fix was undone. Nobody has traced why. That trial moves by hours with any change, so chance may be the cause.
 
-**Tests.** `mail_that_waits_for_the_air_takes_a_link_that_has_just_brought_word_of_its_reader` in `harbor-faults`.
-
-**What failed.** A story of three nodes passed without the fix, so the test plays the shrunk trial.
-
-**Cost.** At most one more spare by IP.
+**Test.** `known_issue_mail_that_waits_for_the_air_takes_a_link_that_has_just_brought_word_of_its_reader` in `harbor-faults`. A story of three nodes passed without the fix, so it plays the shrunk trial.

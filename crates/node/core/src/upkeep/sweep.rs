@@ -183,7 +183,7 @@ impl Sweep {
                 cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(false));
             }
         } else if is_waiting && round.has_new_routes {
-            whereabouts.look_past_window(cx, key, entry, true);
+            whereabouts.look_past_window(cx, key, entry);
         } else if entry.place == Place::Mailbox
             && (has_news && round.arrivals.contains(&entry.to)
                 || round.has_new_routes && !entry.marks.has_detoured())

@@ -12,8 +12,8 @@ use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
+use super::Whereabouts;
 use super::batches::pass_on;
-use super::{Whereabouts, addressing};
 use crate::apps::is_spare;
 use crate::border::send_spare_abroad;
 use crate::context::Context;
@@ -38,22 +38,10 @@ impl Whereabouts {
     }
 
     /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
-    /// So it does after a change of routes, as a link that comes up may bring word of a move before it counts as a way.
-    pub fn look_past_window<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        key: Key,
-        entry: &Entry,
-        has_new_routes: bool,
-    ) {
-        let may_have_shortcut = has_new_routes
-            && entry.role != Role::Note
-            && !addressing::shortcuts(cx, entry.to, entry.course.target).is_empty();
+    pub fn look_past_window<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
         self.inquire(cx, entry);
         if entry.marks.has_detoured()
-            || !may_have_shortcut
-                && !is_barred(cx, entry, entry.course.target)
-                && !awaits_window(cx, key, entry)
+            || !is_barred(cx, entry, entry.course.target) && !awaits_window(cx, key, entry)
         {
             return;
         }
