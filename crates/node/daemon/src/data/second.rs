@@ -49,6 +49,8 @@ struct Keeper {
     letters: Receiver<Bytes>,
     events: Events,
     failure: watch::Sender<Option<String>>,
+    /// Copies age from the node's start, however long the folder takes to open for the first time.
+    started: Option<std::time::Instant>,
 }
 
 impl Second {
@@ -62,6 +64,7 @@ impl Second {
             letters,
             events,
             failure: watch::Sender::new(None),
+            started: Some(std::time::Instant::now()),
         };
         let failure = keeper.failure.subscribe();
         std::thread::Builder::new().name("second folder".into()).spawn(move || keeper.run())?;
@@ -82,7 +85,7 @@ impl Second {
 }
 
 impl Keeper {
-    fn run(self) {
+    fn run(mut self) {
         let mut pause = PAUSE;
         while let Err(error) = self.serve() {
             let wait = pause.fail();
@@ -99,11 +102,12 @@ impl Keeper {
     }
 
     /// Ends well only when the node has.
-    fn serve(&self) -> anyhow::Result<()> {
+    fn serve(&mut self) -> anyhow::Result<()> {
         let (mut editions, disk) = self.open()?;
         let mut folder = SecondFolder::open(disk, self.quota_bytes, getrandom::u64()?)?;
         let opened = std::time::Instant::now();
-        let (now, now_ms) = (|| Instant::ZERO + opened.elapsed(), || opened.elapsed().as_millis() as u64);
+        let zero = self.started.take().unwrap_or(opened);
+        let (now, now_ms) = (|| Instant::ZERO + zero.elapsed(), || zero.elapsed().as_millis() as u64);
         loop {
             let store = folder.store_mut();
             if store.drive(now_ms()) {
