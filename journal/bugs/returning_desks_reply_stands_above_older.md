@@ -1,13 +1,15 @@
-# With no fault, a dispatcher's newest reply stands above a colleague's older ones at every desk
+# A later reply stood above earlier ones that its author had missed
 
-**Found by** a tester, which is a model, on real processes. These are its notes.
+**Found by** a tester, which is a model, on real processes.
 
-- Class: WRONG.
-- Promise: C10, C14; BUGS.md: "Everyone sees each reply once, in its place". The same cause as `restored_desks_reply_stands_above_older`, in plain use.
-- Trigger: a dispatcher whose app was closed during two or more of a colleague's replies answers with `harbor app send`. The gateway is up, and all clocks are right.
-- Steps: Maria and Tom have a call. Tom closes his app. Maria replies three times, 3 s apart. Tom sends "No boat is coming: walk out".
-- Effect: both desks read "How many are you?", "No boat is coming: walk out", "Go upstairs", "A boat is on its way". The caller reads the true order, so the desks believe that she last heard the opposite of what she did.
-- Cause (read): `rank` (client/calls/replying.rs:31) is one above the replies that this app knows, and `Reply` sorts by rank before its date (wire/call.rs).
-- Repeats: 4 of 4 on 867559bb; the control passes. In part a regression: in 0.5.0 Maria has the right order, and only Tom's own is wrong.
+**How it showed.** A dispatcher whose app had been closed replied with `harbor app send`. Every desk read "No boat is coming" above the older "A boat is on its way".
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Cause.** A reply's rank counted the replies that its author knew, and came before its date.
+
+**Fix.** A rank is at least the reply's date in seconds, and still above each that its author knew.
+
+**Tests.** The script of this name, and `restored_desks_reply_stands_above_older`. Both failed without the fix.
+
+**What failed.** Nothing else was tried.
+
+**Cost.** Four bytes for each reply between gateways.

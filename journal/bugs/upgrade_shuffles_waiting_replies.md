@@ -1,13 +1,15 @@
-# Replies that waited through an upgrade were shuffled
+# A colleague read replies of 0.4.0 in the wrong order
 
-Found by a tester, which is a model.
+**Found by** the check of an upgrade, in `checks/upgrade`.
 
-**How it showed.** After the fix of [upgrade_drops_waiting_replies](upgrade_drops_waiting_replies.md), a colleague read the first of five replies last.
+**How it showed.** Three replies of one second waited for a colleague during the upgrade. She and the next desk read them as 2, 1, 3.
 
-**Cause.** Each was ranked by its arrival, and a restarted gateway hands letters over in any order.
+**Cause.** She ranked their letters in order of arrival, and the lowest rank of a reply stood.
 
-**Fix.** Retold replies go by their dates, and the earliest date of each stands.
+**Fix.** A rank that comes from a letter is higher than any that its author gives, so the author's own retelling replaces it.
 
-**Test.** The tester's script, which needs the program of 0.4.0.
+**Tests.** That check, from 0.4.0, which failed without the fix.
 
-**Left.** Letters of the same second keep the order of their arrival until their author's app runs.
+**What failed.** Nothing else was tried.
+
+**Cost.** None is known.

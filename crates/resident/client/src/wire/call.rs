@@ -169,7 +169,7 @@ pub enum Remark {
 /// Replies sort in the order in which they were written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reply {
-    /// Above that of every reply to this caller that its dispatcher knew of.
+    /// Above that of every reply to this caller that its dispatcher knew of, and at least its date.
     pub rank: u32,
     pub unix_s: u32,
     pub nonce: [u8; 4],

@@ -22,6 +22,9 @@ use crate::{Body, CallEvent, CallId, Discard, EarlierReply, Error, Fate, Storage
 /// The date of an unconfirmed reply of 0.4.0, which only the history has.
 pub(super) const UNDATED: u32 = 0;
 
+/// Added to the rank of a reply that is retold from a letter. Letters come in any order, so its author's own word replaces that.
+pub(super) const FROM_LETTER: u32 = 1 << 13;
+
 fn text_of(words: &Bytes) -> Vec<u8> {
     wire::words_of(words.clone()).unpack().map(|plain| plain.to_vec()).unwrap_or_default()
 }
@@ -119,7 +122,7 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         let (rank, unix_s) = (
-            thread.iter().filter(|it| it.is_retold).count() as u32,
+            FROM_LETTER + thread.iter().filter(|it| it.is_retold).count() as u32,
             self.reckoned_s_before(now, delivery.age),
         );
         let reply = Reply { rank, unix_s, nonce, word, by: initials(&from.key), words };

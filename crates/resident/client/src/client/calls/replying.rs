@@ -28,7 +28,7 @@ impl<S: Storage> Client<S> {
         let (me, unix_s, nonce) =
             (self.initials(), self.reckoned_s(now), self.random.draw().tag(b"nonce", &[]));
         let (known, mut earlier) = (self.replies_to(&shown)?, self.unconfirmed_replies_to(&shown)?);
-        let rank = known.iter().chain(&earlier).map(|it| it.rank.saturating_add(1)).max().unwrap_or(0);
+        let rank = known.iter().chain(&earlier).map(|it| it.rank.saturating_add(1)).fold(unix_s, u32::max);
         // Only its author knows whether a reply has arrived.
         let is_recent =
             |it: &Reply| u64::from(unix_s.saturating_sub(it.unix_s)) < Draft::DEFAULT_LIFETIME.as_secs();
