@@ -76,3 +76,39 @@ Another model read these, and the rulings are in its words.
 | Claim (c): the verdict of `checks/upgrade` doesn't depend on timing | 53998e8a | **Confirmed for the false failure, and refuted as a whole.** The isle's warning is excused whenever it comes, until the isle has a link. But `expect_no_problems` passes at the first clean look, and nothing requires that the isle ever warned. So a quick run could miss a warning that never clears, or one that comes late at another node. It should wait for the isle's warning before linking it, and look again once all mail is confirmed. The releases also meet for a fixed 10 s with no check that anything crossed, and a slow machine can miss deadlines of 30 to 300 s. These rulings come from a model's reading, and no test was run |
 
 The author then put those three back, and added the wait for the isle's warning and the last look.
+
+## From f717628d to 64e6d6f5
+
+A third model read these, and the rulings are in its words.
+
+| change | commits | ruling |
+| --- | --- | --- |
+| `the_largest_file_can_go_to_a_group` must pass, and its group loses two members | 88c7691a | **The story changed as it stopped being an expected failure.** It is stricter in that a member must get the file. But the sender is now attached and sends one copy, where she had no gateway and wrote to three members. No reason is given. It should play both |
+| `radio_text_from_block_not_folded` stays in `open.txt` | 8a4aa4b5 | **It should leave.** Its story is the one that this commit fixes, and the journal names it as the test. While it is listed, its failure can't fail a run. The case that is left has its own expected failure |
+| A phone's first load may take 1.65 MB, not 1.6 | b23e6df1 | **Eased, with right only once the cost is recorded.** It is a budget of size, and not a fault test. The author reports 1,613 kB or more, but at 64e6d6f5 the docs say 1.59 MB and the journal 1,585 kB. This is the fourth raise, and the target of 1.5 MB is missed by at least 113 kB |
+| The test that slow links drain calls `check_waits` | e2f341a6 | Stricter, as it also checks waits, with the same 20 seeds, window and limit of a quarter. **One guard was lost:** some link had to carry something in that window, so a meter that counts nothing now passes. It should be put back |
+| The check of waits excuses a slow sync that has begun, and a bundle's own crossing of an idle link | 0fe16bdc, a6827753 | **Eased, with right.** The check was new, and asked for what no node could do. Each excuse lasts only for that sync or that crossing |
+| Trial 214004122 must settle in 8 hours, not 24, and is still expected to fail | 0fe16bdc | **The limit changed, with right.** It is stricter, and the trial's files are the same. It keeps a lucky pass from hiding an open bug. The test says that repairs take 15 to 26 hours, so the README should not say "up to a day" |
+| `room.rs` repeats its last flood | f43d2fbd | **The workload changed, and is as strict.** The check that the store is 80% full only shows that the flood has worked, and a file that used to be stuck now leaves. The flood is larger, and the seeds, that limit and the call's 2 s are the same |
+| A radio node holds a cancelled warning beside its cancellation | 50946f40 | As strict. The old list pinned the bug. The new one is exact too, and the cancellation must be told first |
+| The model in `people/random.rs` counts a repeated need once | 49389445 | As strict. It pinned `restore_doubles_standing_need`. The count is still exact, with the same seeds and steps |
+| An old call from the road keeps its time, and no longer says its age in its words | 43f8cd2d | Stricter. Both sides must have the exact words, the position and the time to within a second, also for a long call |
+| The checker's excuses for clocks, overdue messages and replaced check-ins | fd1a2292 | Stricter, and its three changed tests follow the narrower rules. The order of ancestors is now checked in each of a reader's lives. In the first it no longer runs through a message that only a later life shows, which is right |
+| The kinds `waits`, `splits`, `travellers`, `accounts`, `full-stores`, `large-files` and `quotas` | e2f341a6, f43d2fbd | Stricter where they are on. All are off by default, and the older kinds keep their dice and their order. A split county has no alerts or plans, so those are not tested there |
+| Fifteen tests lose the prefix `known_issue_` and must pass | f43d2fbd, f6443566, b69e6921, 3189fe3d, 50946f40, 01b105d6 | Stricter. Their stories, limits and assertions are unchanged |
+| Trial 215000460 must pass | 0fe16bdc | Stricter, with its files unchanged |
+| The test of a gap between two lifetimes must pass in all 24 orders | 3189fe3d | Stricter. The old order is among them |
+| Seven scripts of CAP files share the rig `shores.py` | d0985636 | As strict. Their steps, order, waits and verdicts are the same |
+| Five tests of incidents move to `harbor-alert` | 01b105d6 | As strict, with the same cases and results. They now start from a message, and not from the engine's record of one |
+| The bulletin rig's air joins all members of a channel, and attaches the modems of a new plan | 96e91fe6 | As strict. On a chain it joins the same pairs, and a deaf node or another tuning still hears nothing |
+| `maps.test.js` follows the name that its click met | ae585d7a, a9058c08 | As strict. It had raced the table's sorting. That name's ring must still be visible and within the window. With no script it reads the name from the address, which the same link sets |
+| `visits.test.js` closes a page before its expected failure, and `outdate` also acts on a walk-up page if it is given a version | ae585d7a, 65ce2627 | As strict. The store is read before the page closes, and no assertion changed |
+| `checks/upgrade` has one export, 20 s for each node's plan, and a plan for the isle before it has a link | c0fed52d | Stricter, and it answers the earlier ruling. It also waits for the isle's warning, and looks for problems at the end |
+| The samples of version 8 of the app's database are written again | 70e72f20 | With right, as no release has had that version. The released samples are unchanged |
+| Fourteen scripts leave `open.txt`, and eleven new ones enter it | ed3be727, 68d25501, 960c8074, 64e6d6f5 | Stricter. No script that had to pass became an expected failure. Four of the new ones show bugs that 43f8cd2d brought in |
+| `emergency_waits_for_incoming_video` gives its text a fixed label | de1ee1b3 | As strict. The labels that it no longer draws showed another bug, which that commit fixes and gives a test and a script |
+| `revived_check_in_ends_later_need` opens Ben's page later, and waits until he has no draft | de1ee1b3 | As strict. The verdict is the same, and the revived check-in has left before Ana comes. The commit gives no reason, nor says that the script still fails without its fix |
+| The new tests of a long broadcast, a deferred backlog and an old ending of a treaty follow their second fixes | 960c8074, c45ced75 | With right. The first now has long frames for 300 s, and the second adds a restart. The third had pinned `upgrade_ends_offered_renewal`, and now requires that a backup's plan is refused |
+| Rigs and shared functions take more arguments, or become public | d528a11d, 01b105d6, b50d34b2, 4269add6, 43f8cd2d, 8a4aa4b5, a6827753, f6443566, b69e6921 | As strict. Their earlier users behave as before |
+
+The authors then put back the guard of `slow_links.rs` and the old story of the largest file, and recorded the first load's size.

@@ -58,8 +58,8 @@ struct Disk {
 }
 
 impl Script {
-    /// Plays it for this check alone, with no forger.
-    pub fn check_waits(&self) -> Result<(), Failure> {
+    /// Plays it for this check alone, with no forger. Returns the bytes that links carried at the end of the calm.
+    pub fn check_waits(&self) -> Result<u64, Failure> {
         let mut steps = self.scenario.timeline()?.collect::<Result<Vec<_>, _>>()?;
         steps.retain(|step| step.action != Action::End);
         let last = steps.last().map_or(Duration::ZERO, |step| step.at);
@@ -71,7 +71,13 @@ impl Script {
         let mut waits =
             Waits { scenario: &self.scenario, spells, written, attached, mail, disks, long_stays };
         harbor_sim::play(&self.scenario.with_steps(steps), &self.settings.options(), &mut waits)?;
-        waits.judge(&calm)
+        let bytes = waits
+            .written
+            .iter()
+            .filter(|((.., second), _)| *second >= calm.start.as_secs())
+            .map(|it| it.1)
+            .sum();
+        waits.judge(&calm).map(|()| bytes)
     }
 }
 

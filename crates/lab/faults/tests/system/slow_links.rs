@@ -201,10 +201,12 @@ fn calls_move_to_a_radio_desk_soon_after_its_return() {
 
 #[test]
 fn news_and_tries_leave_slow_links_to_mail_and_drain_in_the_calm() {
+    let mut bytes = 0;
     for seed in 1..=20 {
         let verdict = Trial::draw(seed).with(&[Harsh::SlowLinks]).script().check_waits();
-        verdict.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        bytes += verdict.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
+    assert!(bytes > 0);
 }
 
 #[test]

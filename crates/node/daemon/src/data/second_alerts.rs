@@ -90,3 +90,14 @@ fn write(config: &Config, records: &Records) -> anyhow::Result<Option<PathBuf>> 
     )?;
     Ok(Some(path))
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_copy_of_version_1_is_read() -> std::io::Result<()> {
+        let sample = tempfile::NamedTempFile::new()?;
+        std::fs::write(&sample, b"HARBORL1\x02\x03one\x03two")?;
+        assert_eq!(super::read(&sample), Some(vec![b"one".into(), b"two".into()]));
+        Ok(())
+    }
+}

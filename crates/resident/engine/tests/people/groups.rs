@@ -221,11 +221,22 @@ fn a_members_changes_hold_though_his_leaving_overtakes_them() {
 #[test]
 fn the_largest_file_can_go_to_a_group() {
     let (mut street, key) = family();
-    let bytes = (0..1 << 20).flat_map(|_| Label::random().0.to_le_bytes()).skip("video".len() + 5).collect();
     street.edit_group(ANA, &key, None, [&[], &["Ben", "Eve"]]);
-    street.try_send(ANA, &key, Content::File { name: "video".into(), bytes: Base64(bytes) }).unwrap();
+    street.try_send(ANA, &key, largest_file()).unwrap();
     street.run_s(10);
     assert!(street.lines_with(CAI, &key).pop().unwrap().file.is_some());
+}
+
+#[test]
+fn the_largest_file_can_wait_for_a_whole_family() {
+    let (mut street, key) = family();
+    street.leave(ANA);
+    assert_eq!(street.try_send(ANA, &key, largest_file()).unwrap().state, State::Waiting);
+}
+
+fn largest_file() -> Content {
+    let bytes = (0..1 << 20).flat_map(|_| Label::random().0.to_le_bytes()).skip("video".len() + 5).collect();
+    Content::File { name: "video".into(), bytes: Base64(bytes) }
 }
 
 #[test]
