@@ -33,7 +33,7 @@ SQLite doesn't link without its date functions. `gzip -9` would gain 4 kB more. 
 
 Later fixes took the count to 1,505 kB. `--flatten --rereloop` and two more rounds of `-Oz` gained 8 kB, which leaves about 2 kB to spare. `--converge` and `--gufa` each gained under 2 kB. `--low-memory-unused` gained 9 kB, but our stack lies in low memory.
 
-The fixes after 0.5.0 took the count to 1,585 kB, mostly for visits, groups, **Family** and CAP files. We kept them, looked for no saving, and raised the test's limit from 1,500 to 1,600 kB, in three steps. At 5 Mbit/s that is 0.1 s more.
+The fixes after 0.5.0 took the count to about 1,620 kB, mostly for visits, groups, **Family** and CAP files. We kept them, looked for no saving, and raised the test's limit from 1,500 to 1,650 kB, in four steps. At 5 Mbit/s that is 0.2 s more.
 
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 

@@ -19,7 +19,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
-| `a_message_that_could_arrive_is_shown` | Open | `known_issue_a_message_that_could_arrive_is_shown` | In one trial with many faults, a message that could have arrived was never shown. |
+| `a_message_that_could_arrive_is_shown` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 103001097, which has passed since c398ad02. |
 | `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |

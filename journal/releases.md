@@ -10,7 +10,9 @@ This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an 
 | First texts' p99, s | 451 to 456 | 442 to 453 |
 | The simulator's processor time, median and range, s | 505 (496 to 545) | 555 (529 to 563) |
 
-The storm on 750 real processes, `lost-gateways` and the long runs of fault seeds were not repeated.
+The storm on 750 real processes, `lost-gateways` and the long runs of fault seeds were not repeated. The cost of the fixes after f00efb6d has not been measured.
+
+`checks/upgrade` passed five times from 0.4.0 and five times from 0.5.0, with no failure, once the two bugs that it had found in replies were fixed.
 
 ## 0.5.0 against its targets
 

@@ -19,6 +19,6 @@ A larger bundle does take room from texts. One at a time is let in once it has w
 
 **Cost.** A flood of emergencies has up to 5% less room. Which bundles are there is not stored, so after a restart they count as other mail does.
 
-**Left.** A store that is over 82% full, or can't hold the file at all, still refuses it. Its sender is told if it expires.
+**What that left.** A store that was over 82% full, or couldn't hold the file at all, still refused it. Such a file now [passes through memory](own_videos_block_each_other.md).
 
 **Tests.** `bulk_passes_to_the_radio_of_a_store_that_is_two_thirds_full` showed none of three before the fix. The trial is saved in `tests/stranded`, and now settles in 72 minutes.

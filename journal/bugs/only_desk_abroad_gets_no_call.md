@@ -11,3 +11,5 @@ Found by a tester, which is a model.
 **Tests.** The script, `call_from_home_misses_desk_abroad`, and `a_dispatcher_who_is_abroad_gets_a_call_that_no_other_desk_can_take` in the engine's `travels`.
 
 **Cost.** One emergency to each other dispatcher for each mark that is made abroad. She hears of their marks only when she makes one, or is back.
+
+**Why it stays.** A new tester found four bugs in this fix, which are open: [a call that is put back](call_put_back_abroad_reaches_nobody.md), [later words](holder_abroad_misses_later_words.md), [a close](closed_call_stays_new_abroad.md) and [replies](reply_from_abroad_hidden_from_colleague.md). Each begins once a person has seen the call. Without the fix nobody saw it, which is worse.

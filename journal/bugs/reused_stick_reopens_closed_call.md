@@ -3,7 +3,6 @@
 **Found by** a tester, which is a model, on real processes. These are its notes.
 
 - **Class:** WRONG.
-- **Promise:** L8 ("importing twice shows nothing twice"), and S3. The README and limits.md list only a caller's phone that was off for 14 days. Here her app knows of the close and is closed.
 - **Trigger:** one stick serves a cut-off place for over two weeks, and nobody deletes its files, which the manual never asks for. One trip has nothing new.
 - **Effect:** `import` takes the whole stick again by itself. A dispatcher whose app never had the call is shown it as open.
 - **Cause (read):** `import` in `crates/harbor/src/stick.rs` repeats everything when nothing is new. A file holds each bundle's age at its export and no date (`crates/carriers/file/src/format.rs`), so a 15-day-old call has its whole 72 hours ahead of it, and the gateway has forgotten the close.
