@@ -8,4 +8,4 @@
 
 **It is open.** We had a change of routes look for a shortcut too, which cured this trial. With that, trial 51007570 took 16.7 hours, where its test allows 16, so the fix was undone. Nobody has traced why. That trial moves by hours with any change, so chance may be the cause.
 
-**Test.** `known_issue_mail_that_waits_for_the_air_takes_a_link_that_has_just_brought_word_of_its_reader` in `harbor-faults`. A story of three nodes passed without the fix, so it plays the shrunk trial.
+**Test.** None shows it. The shrunk trial, 303034, now passes without the fix, as other fixes have changed its history. So does a story of three nodes.

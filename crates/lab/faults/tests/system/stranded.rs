@@ -161,7 +161,6 @@ fn overlapping_runs_of_replaced_check_ins_are_no_sign_of_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "Waited")]
-fn known_issue_mail_that_waits_for_the_air_takes_a_link_that_has_just_brought_word_of_its_reader() {
+fn no_mail_of_trial_303034_waits_beside_its_links() {
     Script::load(&folder().with_file_name("late").join("303034")).unwrap().check_waits().unwrap();
 }
