@@ -2,7 +2,8 @@
 
 use ed25519_dalek::SigningKey;
 use harbor_alert::{
-    Alert, AlertError, Area, Extras, Ledger, Sequel, Signed, Source, THREADS_EACH, Warning, Wording,
+    Alert, AlertError, Area, Dossier, Ending, Extras, Ledger, Message, Messages, Name, Nodes, Sequel, Signed,
+    Source, THREADS_EACH, Version, Warning, Wording,
 };
 use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
@@ -119,4 +120,35 @@ fn an_origin_and_a_first_date_are_read_back_alone_and_together() {
         let signed = Signed::new(&key(1), whole).unwrap();
         assert_eq!((signed.bytes()[0], signed.alert().extras), (3, extras));
     }
+}
+
+/// The sample never changes.
+#[test]
+fn the_dossier_of_an_alert_of_the_third_version_is_read_whole() {
+    let [first, update] = [(1, 800), (2, 900)].map(|(id, sent_s)| Name { id: [id; 6], sent_s: Some(sent_s) });
+    let nodes = Nodes::from([3, 4, 5].map(NodeId));
+    let messages = [Message {
+        name: update,
+        references: vec![first],
+        places: Some([3; 8]),
+        shapes: Some([4; 8]),
+        nodes: Some(nodes.clone()),
+        spared: Nodes::from([NodeId(5)]),
+        worded_until_s: 1611,
+        ..Message::default()
+    }];
+    let dossier = Dossier {
+        is_test: false,
+        is_by_hand: true,
+        replaced: vec![Version::of(&signed(1005, 5))],
+        endings: vec![Ending { name: first, early_blocks: 1, area: Area::from_iter([NodeId(4)]) }],
+        messages: Messages::pack(&messages),
+    };
+    let sample = &include_bytes!("version-3.alert")[..];
+    let opened = Signed::open(sample.into(), [ResidentKey::of(&key(1))]).unwrap();
+    let Extras { origin, first_dated_s, source, .. } = opened.alert().extras;
+    assert_eq!((sample[0], origin, first_dated_s), (3, Some([5; 8]), Some(1000)));
+    assert_eq!(source.unwrap().ancestors(), [first.id]);
+    assert_eq!(opened.dossier().unwrap().messages(&nodes), messages);
+    assert_eq!(opened.dossier(), Some(dossier));
 }
