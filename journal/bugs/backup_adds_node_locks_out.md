@@ -8,6 +8,6 @@ Found by the tester `plans`, a model.
 
 **Fix.** A node or app lets a place pass to another node if the new plan has retired the key that it knew there. A node that had another place in the plan that was signed here gets a new key, so the mending plan retires its first. `sign` still moves no node of the folder's latest plan.
 
-**Tests.** `the_mending_plan_is_taken_where_a_refused_one_gave_a_number_to_another_node` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `the_mending_plan_is_taken_where_a_refused_one_gave_a_number_to_another_node` in `crates/operator/setup/tests/restored`, and the script.
 
 **Cost.** That node needs its new files, and a card that was made with it as home meanwhile names the other node.

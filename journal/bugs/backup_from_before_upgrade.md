@@ -8,6 +8,6 @@ Found by the tester `plans`, a model.
 
 **Fix.** A plan whose account begins before that of the node's plan has missed a plan that no list covers, and is refused.
 
-**Tests.** `a_backup_that_missed_a_plan_of_the_last_format_is_refused_after_the_upgrade` in `crates/operator/setup/tests/restored.rs`. The script needs the program of 85cb530, so it is not among the checks.
+**Tests.** `a_backup_that_missed_a_plan_of_the_last_format_is_refused_after_the_upgrade` in `crates/operator/setup/tests/restored`. The script needs the program of 85cb530, so it is not among the checks.
 
 **Still open.** Keys that an earlier release dropped are on no list. A desk or alerter among them can be listed again, and a node's can be brought back by a plan that overrules.

@@ -8,7 +8,7 @@ Found by the tester `second-look`, a model.
 
 **Fix.** Where no own plan has the node, a key file that differs also makes `sign` ask for `--keep`. With no own plan, `replace-key` leaves the spare's list of node keys in the folder, and `sign` asks for each that the list lacks.
 
-**Tests.** `a_changed_key_that_only_a_key_file_or_the_spare_shows_is_not_signed_unasked` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `a_changed_key_that_only_a_key_file_or_the_spare_shows_is_not_signed_unasked` in `crates/operator/setup/tests/restored`, and the script.
 
 **Cost.** After a lost folder, each node that was added since the spare was made must be named once.
 

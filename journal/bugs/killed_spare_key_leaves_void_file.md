@@ -10,4 +10,4 @@ A lead of the tester `steward`, a model. It repeated with the command killed at 
 
 **Rejected.** Overwriting or adopting any file that the plan doesn't name. In a folder from a backup, that may be the network's real spare, or a stolen one.
 
-**Test.** `naming_a_spare_is_finished_by_a_second_run_and_takes_no_other_file` in `crates/operator/setup/tests/restored.rs`.
+**Test.** `naming_a_spare_is_finished_by_a_second_run_and_takes_no_other_file` in `crates/operator/setup/tests/restored`.

@@ -8,4 +8,4 @@ Found by the tester `plans`, a model.
 
 **Fix.** Where the plan that was signed here has retired the key that the copied plan has for a node, the node gets the key of the former. If that revoked it, `keys` makes a new one.
 
-**Tests.** `the_mending_plan_keeps_a_key_that_a_refused_one_renewed` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `the_mending_plan_keeps_a_key_that_a_refused_one_renewed` in `crates/operator/setup/tests/restored`, and the script.

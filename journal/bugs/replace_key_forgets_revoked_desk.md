@@ -8,7 +8,7 @@ Found by the tester `plans`, a model.
 
 **Fix.** A plan with a new operator's key owes the same account of retired keys as any other, unless it overrules.
 
-**Tests.** `a_new_operators_key_forgets_no_desk_that_was_listed_or_revoked_since` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `a_new_operators_key_forgets_no_desk_that_was_listed_or_revoked_since` in `crates/operator/setup/tests/restored`, and the script.
 
 **Cost.** Undoing a thief's additions now takes `--overrule` too.
 

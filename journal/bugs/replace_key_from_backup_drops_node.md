@@ -8,6 +8,6 @@ Found by the tester `plans`, a model.
 
 **Fix.** A new key may drop nodes only if its plan overrules, or is of a format that kept no account. Otherwise nodes refuse it, and `publish` exits with 1.
 
-**Tests.** `a_new_operators_key_drops_a_node_only_when_told_to` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `a_new_operators_key_drops_a_node_only_when_told_to` in `crates/operator/setup/tests/restored`, and the script.
 
 **Cost.** Dropping a thief's node now takes `--overrule`. The script `fewer_nodes_crash` made its smaller plan by this very bug, and now passes that option. Its checks are the same.

@@ -8,7 +8,7 @@ Found by the tester `plans`, a model.
 
 **Fix.** Every command takes the folder's plan with any further handovers of `signed-here.plan`, so the mending plan continues both lines.
 
-**Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored`, and the script.
 
 **Two lines of handovers.** If the network had also had a handover since the backup, the lines had forked, and whoever took the refused plan could never follow. A holder now also takes a line in which the key that it awaits has signed a later handover,
 as that key could as well have extended the holder's own line. `replace-key` makes such a line when it has both keys: the network's signer hands to the branch's, which hands back. Until then the folder keeps the refused plan as `branch.plan`, and `sign` says what is needed.

@@ -8,7 +8,7 @@ A lead that the models who wrote the product had left.
 
 **Fix.** `sign` refuses a key that differs from the one in the folder's own last plan, unless the folder has its file or `--keep` names the node. No file can tell the operator's renewal from a thief's, so only they can.
 
-**Tests.** `a_key_that_a_copied_plan_has_changed_is_not_signed_unasked` in `crates/operator/setup/tests/restored.rs`, and the script. Two tests there and `stolen_key_returns` now pass `--keep`. That script had accepted any refusal that named the node, and now goes on to try both keys.
+**Tests.** `a_key_that_a_copied_plan_has_changed_is_not_signed_unasked` in `crates/operator/setup/tests/restored`, and the script. Two tests there and `stolen_key_returns` now pass `--keep`. That script had accepted any refusal that named the node, and now goes on to try both keys.
 
 **Rejected.** Signing, and keeping the earlier plan as the folder's own. After an honest restore, `--overrule` would then go back to the backup for ever.
 

@@ -8,6 +8,6 @@ Found by the tester `plans`, a model.
 
 **Fix.** As for [replace_key_from_backup_splits](replace_key_from_backup_splits.md). The mending plan names the spare, and outranks what the app holds.
 
-**Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored`, and the script.
 
 **Cost.** A spare that was made stays the region's spare though its own plan was refused, so its file must be kept.

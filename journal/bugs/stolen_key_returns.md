@@ -14,7 +14,7 @@ A refused plan may still be held by the app that published it, or by nodes that 
 **What was weighed.** A hash of the previous plan would catch every stale folder, but a node that has missed a plan couldn't check it. Letting every new operator's key off the list would suit a theft, but a lost laptop leads to
 `replace-key` on a backup, and nodes can't tell the two apart. So that takes `--overrule`.
 
-**Tests.** `crates/operator/setup/tests/restored.rs`, `crates/node/stack/tests/bulletins/restored.rs`, and the script.
+**Tests.** `crates/operator/setup/tests/restored`, `crates/node/stack/tests/bulletins/restored.rs`, and the script.
 
 **Cost.** 8 bytes of plan for each retired key. A dispatcher or alerter who is taken off the list needs a new identity to return, and a mistaken revocation or `--renew` can't be taken back.
 

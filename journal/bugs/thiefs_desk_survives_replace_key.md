@@ -8,7 +8,7 @@ Found by the tester `plans`, a model.
 
 **Fix.** `replace-key --overrule` leaves out the desks and alerters that the folder's `signed-here.plan` lacks, names them, and doesn't retire their keys. A refused `publish` mentions `--overrule`.
 
-**Tests.** `overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_again` in `crates/operator/setup/tests/restored.rs`, and the script.
+**Tests.** `overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_again` in `crates/operator/setup/tests/restored`, and the script.
 
 **Second fix.** With no backup, nothing told the thief's desk from the operator's, so it was kept and only named. The spare key's file is the one thing that the thief never had, so it now lists the keys that were trusted when it was made.
 With no plan of its own, `--overrule` leaves out every other desk and alerter, and revokes every other node, unless `--keep` names it. None is retired, so the command can be repeated.
