@@ -57,24 +57,24 @@ impl Deployment {
             let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
             plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
             let roll = self.roll_to_vouch_for(&plan, spares.first());
+            let text = roll.map_or_else(|| spare.to_toml(), |roll| SpareFile::to_toml(&spare, &roll));
             write_private(&note, spare.id().0)?;
-            write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
+            write_private(&std::path::absolute(file)?, text)?;
         }
         let serial = self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })?;
         harbor_lasting::remove(&note)?;
         Ok(serial)
     }
 
-    fn roll_to_vouch_for(&self, plan: &Plan, old_spare: Option<&SpareFile>) -> Roll {
+    /// `None` if nothing here tells the operator's keys from those that a thief may have put into a copied plan.
+    fn roll_to_vouch_for(&self, plan: &Plan, old_spare: Option<&SpareFile>) -> Option<Roll> {
         let (roll, own) = (Roll::of(plan), own_plan(&self.folder, plan).map(|own| Roll::of(&own)));
-        match own.as_ref().or(old_spare.and_then(|old| old.roll.as_ref())) {
-            Some(known) => Roll {
-                nodes: &roll.nodes & &known.nodes,
-                desks: &roll.desks & &known.desks,
-                alerters: &roll.alerters & &known.alerters,
-            },
-            None => roll,
-        }
+        let known = own.as_ref().or(old_spare.and_then(|old| old.roll.as_ref()))?;
+        Some(Roll {
+            nodes: &roll.nodes & &known.nodes,
+            desks: &roll.desks & &known.desks,
+            alerters: &roll.alerters & &known.alerters,
+        })
     }
 
     /// Whether the folder has no plan of its own, and its copied one trusts keys that no spare lists. A thief may have

@@ -198,3 +198,18 @@ fn a_key_that_a_copied_plan_has_changed_is_not_signed_unasked() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_spare_that_is_made_beside_only_a_copied_plan_vouches_for_nobody_in_it() -> Result<()> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let (installed, own) = (fs::read(office.backup.join("region.plan"))?, plan_in(&office.backup)?);
+    office.sign(false, Region { nodes: with(&["theirs"])?.nodes, ..ring(&[1, 2])? }, &[])?;
+    office.lose_backup()?;
+    fs::copy(office.newest.join("operator.key"), office.backup.join("operator.key"))?;
+    let spares = [office.name_spare(true, "spare", None)?];
+    let refusal = office.overrule(&spares, &[]).err().map(|error| error.to_string());
+    assert!(refusal.is_some_and(|it| it.contains("the desk \"d2\"")), "the thief's keys were kept");
+    fs::write(office.backup.join("own.plan"), installed)?;
+    assert_eq!(trusted(&office.overrule(&spares, &[])?.0), trusted(&own));
+    Ok(())
+}
