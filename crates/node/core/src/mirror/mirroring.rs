@@ -128,18 +128,30 @@ impl Mirroring {
         saved
     }
 
-    /// A mirror that is late may be cut off, which takes seconds to show. So the second folder gets the text after this wait.
+    /// A mirror that is late may be cut off, which takes seconds to show. So after this wait the text goes to the second
+    /// folder too, and by each other link that leads to a holder, unless the mirror's way is slow enough to explain it.
     fn stand_in<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, wait: Duration) {
-        let bytes = self.holders.values().find_map(|holder| holder.given.get(&Original::Message(tag)));
-        match bytes.filter(|&&bytes| !is_file(bytes.into()) && self.sound.contains(&cx.me)) {
-            Some(&bytes)
-                if wait.is_zero()
-                    && self.holders[&cx.me].has_room(cx, cx.me, Original::Message(tag), bytes) =>
-            {
-                self.give(cx, cx.me, Original::Message(tag), bytes)
+        let original = Original::Message(tag);
+        let given = |node: &NodeId| Some((*node, *self.holders[node].given.get(&original)?));
+        let Some((late, bytes)) = self.sound.iter().find_map(given) else { return };
+        if is_file(bytes.into()) || self.sound.len() == 1 {
+            return;
+        }
+        if !wait.is_zero() {
+            self.next_stand_in.get_or_insert(cx.now + wait);
+            return;
+        }
+        let way = cx.routes.own_way(late).filter(|way| {
+            2 * way.delay + Duration::from_secs_f64(f64::from(bytes) / way.bytes_per_s as f64) < PATIENCE / 4
+        });
+        let mut tried = Vec::from_iter(way.map(|way| way.neighbour));
+        for node in self.sound.clone() {
+            let first = cx.routes.own_way(node).map(|way| way.neighbour);
+            let is_apart = node == cx.me || way.is_some() && first.is_some_and(|it| !tried.contains(&it));
+            if is_apart && self.holders[&node].has_room(cx, node, original, bytes) {
+                tried.extend(first);
+                self.give(cx, node, original, bytes);
             }
-            Some(_) if !wait.is_zero() => _ = self.next_stand_in.get_or_insert(cx.now + wait),
-            _ => {}
         }
     }
 

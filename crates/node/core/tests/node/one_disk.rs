@@ -178,6 +178,19 @@ fn lost(mut rig: Rig, senders: usize, faults: impl FnOnce(&mut Rig)) -> usize {
 }
 
 #[test]
+fn a_text_that_is_saved_just_after_an_unnoticed_cut_is_at_the_node_that_another_link_reaches() {
+    for link in 0..2 {
+        let mut rig = Rig::new(region(&[64; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+        rig.cut(link);
+        let faults = |rig: &mut Rig| {
+            rig.wipe(0);
+            rig.restore(link);
+        };
+        assert_eq!(lost(rig, 1, faults), 0, "with link {link} cut");
+    }
+}
+
+#[test]
 #[should_panic(expected = "saved texts are lost")]
 fn known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk() {
     let [whole, cut] = [false, true].map(|is_cut| {
