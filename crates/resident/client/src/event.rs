@@ -129,6 +129,12 @@ pub enum Event {
         from: ResidentKey,
         pos: u64,
     },
+    /// A roster has told of a block that the backup lacks, at these Unix times. Whatever was written then and has been
+    /// shown already is as `MayBeFromBlock`.
+    RecalledBlock {
+        from: ResidentKey,
+        span: Range<Instant>,
+    },
     /// Messages that were sent before a shown one have not come yet. There may be 65,536 of them.
     Pending {
         from: ResidentKey,

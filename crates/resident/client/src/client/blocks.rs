@@ -61,7 +61,9 @@ impl<S: Storage> Client<S> {
             Some(fingerprint) => fingerprints.contains(&fingerprint),
             None => left.iter().chain([entry]).any(|it| it.come.is_former && blocked.is_at(it)),
         };
-        if conversation.contact.trust != Trust::Blocked && !all.iter().any(|it| is_it(&it)) {
+        let recalled = self.recalled_blocks(&conversation.contact.card.key)?.discarded;
+        let has_come = all.iter().any(|it| is_it(&it)) || fingerprints.iter().any(|it| recalled.contains(it));
+        if conversation.contact.trust != Trust::Blocked && !has_come {
             return Ok(());
         }
         if !entry.is_copy && !all.iter().filter(is_it).any(|it| it.is_at(entry)) {
@@ -84,15 +86,18 @@ impl<S: Storage> Client<S> {
     pub(super) fn may_be_from_block(
         &self,
         &Incoming { now, delivery, .. }: &Incoming<'_>,
-        handle: u32,
+        &Conversation { handle, ref contact, .. }: &Conversation,
         &Entry { number, mark, .. }: &Entry,
         date: Written,
     ) -> Result<bool, Error> {
-        let blocks = self.blocks(handle)?;
+        let (present, mut blocks) = (Now { wall: self.wall(now), steady: now }, self.blocks(handle)?);
+        // Another device's steady clock says nothing here.
+        let at = |wall| Now { wall, steady: Instant::ZERO };
+        let block = |it: Range<_>| Block { began: at(it.start), ended: at(it.end), had_true_time: false };
+        blocks.extend(self.recalled_blocks(&contact.card.key)?.spans.into_iter().map(block));
         if blocks.is_empty() {
             return Ok(false);
         }
-        let present = Now { wall: self.wall(now), steady: now };
         let is_dated_in = |block: &Block| {
             // A clock that no gateway has ever borne out would label all that they write for as long as it is fast.
             let unix = self.true_time(now).or(block.had_true_time.then_some(present.wall));
@@ -134,11 +139,11 @@ impl<S: Storage> Client<S> {
     }
 
     /// Oldest first, as are the next.
-    fn blocks(&self, handle: u32) -> Result<Vec<Block>, Error> {
+    pub(super) fn blocks(&self, handle: u32) -> Result<Vec<Block>, Error> {
         self.records.get_or_default(Table::Blocks, handle.into())
     }
 
-    fn blocked(&self, handle: u32) -> Result<Vec<Blocked>, Error> {
+    pub(super) fn blocked(&self, handle: u32) -> Result<Vec<Blocked>, Error> {
         self.records.get_or_default(Table::Blocked, handle.into())
     }
 }

@@ -211,7 +211,7 @@ impl<S: Storage> Client<S> {
         for (to, _) in self.asking.clone() {
             self.tell_node(ToNode::AskWay(to));
         }
-        self.deposit_roster()?;
+        self.deposit_roster(now)?;
         self.resume_calls(now)
     }
 

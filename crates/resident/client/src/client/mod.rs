@@ -24,6 +24,7 @@ mod repeats;
 mod restore;
 mod review;
 mod roster;
+mod roster_blocks;
 mod rumours;
 mod seal;
 mod send;
@@ -215,7 +216,7 @@ impl<S: Storage> Client<S> {
         self.repeat_next_file(now)?;
         self.foresee_receipts()?;
         self.drive_calls(now)?;
-        self.deposit_new_contacts()?;
+        self.deposit_new_contacts(now)?;
         self.forget_heard_releases(now);
         self.store_clock_if_due(now);
         self.book.save(&mut self.records);

@@ -2,19 +2,20 @@
 //!
 //! An envelope names its sender only by a handle, so an app can't answer someone who first wrote after its backup.
 //! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching, or by
-//! mail if it is restored at another node. The roster also says who is blocked.
+//! mail if it is restored at another node. The roster also [tells of blocks](super::roster_blocks).
 
 use std::time::Duration;
 
 use harbor_bundle::app::ToNode;
-use harbor_bundle::{Instant, Kind, ResidentKey};
+use harbor_bundle::{Instant, Kind};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
 use super::receive::{Incoming, Stop};
+use super::roster_blocks::PastBlocks;
 use crate::seal::{Key, Secret, pair_secret};
-use crate::state::{Block, Blocked, Conversation, Table};
-use crate::{Card, Discard, Error, Event, Now, Storage, Trust, wire};
+use crate::state::{Conversation, Table};
+use crate::{Card, Discard, Error, Event, Storage, Trust, wire};
 
 /// The latest conversations, which are the likeliest to be missing from a backup.
 const MOST_ENTRIES: usize = 1024;
@@ -23,21 +24,26 @@ const ENTRIES_A_PIECE: usize = 96;
 const VERSION: [u8; 1] = [1];
 /// For a piece in which [`Stamps`] follow the entries.
 const STAMPED_VERSION: [u8; 1] = [2];
+/// For a piece that has one entry, its stamp and its [`PastBlocks`].
+const BLOCKS_VERSION: [u8; 1] = [3];
+/// Of such pieces, those of the latest stamps. With the rest, they fit what a node keeps.
+const MOST_WITH_BLOCKS: usize = 16;
 /// An urgent offer is answered well within this. The next one would void it.
 const URGENT_GAP: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
-struct Entry {
-    handle: u32,
-    card: Card,
+pub struct Entry {
+    pub handle: u32,
+    pub card: Card,
     is_walk_up: bool,
-    is_blocked: bool,
+    pub is_blocked: bool,
     /// For a stand-in, their alias's secret and their handle, as no handshake can reach them.
     alias: Option<(Secret, Option<u32>)>,
 }
 
 /// For each entry, the stamp of the latest block or unblock, or zero.
 type Stamps = Vec<u64>;
+type Piece = (Vec<Entry>, Stamps, Option<PastBlocks>);
 
 impl Entry {
     fn of(Conversation { handle, contact, pair, their_handle, .. }: &Conversation) -> Self {
@@ -60,42 +66,54 @@ impl<S: Storage> Client<S> {
         )
     }
 
-    pub(super) fn deposit_roster(&mut self) -> Result<(), Error> {
+    pub(super) fn deposit_roster(&mut self, now: Instant) -> Result<(), Error> {
         self.book.newly_named.clear();
-        self.deposit(self.book.handles().collect(), true)
+        self.deposit(now, self.book.handles().collect(), true)
     }
 
-    pub(super) fn deposit_new_contacts(&mut self) -> Result<(), Error> {
+    pub(super) fn deposit_new_contacts(&mut self, now: Instant) -> Result<(), Error> {
         let handles = std::mem::take(&mut self.book.newly_named);
-        self.deposit(handles, false)
+        self.deposit(now, handles, false)
     }
 
-    fn deposit(&mut self, handles: Vec<u32>, replaces: bool) -> Result<(), Error> {
+    fn deposit(&mut self, now: Instant, handles: Vec<u32>, replaces: bool) -> Result<(), Error> {
         if !self.link.is_attached() {
             return Ok(());
         }
-        let latest = &handles[handles.len().saturating_sub(MOST_ENTRIES)..];
-        for (place, handles) in latest.chunks(ENTRIES_A_PIECE).enumerate() {
+        let (latest, key) = (&handles[handles.len().saturating_sub(MOST_ENTRIES)..], self.roster_key());
+        let (mut pieces, mut with_blocks) = (Vec::new(), Vec::new());
+        for handles in latest.chunks(ENTRIES_A_PIECE) {
             let entries = handles.iter().map(|&handle| self.book.read(&self.records, handle, Entry::of));
             let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
             let stamps = handles.iter().map(|&it| self.records.get_or_default(Table::BlockStamp, it.into()));
             let stamps: Stamps = stamps.collect::<Result<_, _>>()?;
-            let sealed = if stamps.iter().all(|&stamp| stamp == 0) {
-                self.roster_key().seal_loose(&VERSION, 0, &wire::encode(&entries))
+            pieces.push(if stamps.iter().all(|&stamp| stamp == 0) {
+                key.seal_loose(&VERSION, 0, &wire::encode(&entries))
             } else {
-                self.roster_key().seal_loose(&STAMPED_VERSION, 0, &wire::encode(&(entries, stamps)))
-            };
+                key.seal_loose(&STAMPED_VERSION, 0, &wire::encode(&(&entries, &stamps)))
+            });
+            for (entry, stamp) in entries.into_iter().zip(stamps) {
+                with_blocks.extend(self.live_blocks(now, &entry)?.map(|past| (entry, stamp, past)));
+            }
+        }
+        with_blocks.sort_by_key(|&(_, stamp, _)| stamp);
+        let with_blocks = &with_blocks[with_blocks.len().saturating_sub(MOST_WITH_BLOCKS)..];
+        pieces.extend(with_blocks.iter().map(|it| key.seal_loose(&BLOCKS_VERSION, 0, &wire::encode(it))));
+        for (place, sealed) in pieces.into_iter().enumerate() {
             self.tell_node(ToNode::Deposit { sealed, replaces: replaces && place == 0 });
         }
         Ok(())
     }
 
-    fn open_deposit(&self, sealed: &[u8]) -> Option<(Vec<Entry>, Stamps)> {
+    fn open_deposit(&self, sealed: &[u8]) -> Option<Piece> {
         let (version, sealed) = sealed.split_first_chunk()?;
         let plain = self.roster_key().open_loose(version, 0, sealed)?;
         match *version {
-            VERSION => Some((wire::decode(&plain).ok()?, Vec::new())),
-            STAMPED_VERSION => wire::decode(&plain).ok(),
+            VERSION => Some((wire::decode(&plain).ok()?, Vec::new(), None)),
+            STAMPED_VERSION => wire::decode(&plain).ok().map(|(entries, stamps)| (entries, stamps, None)),
+            BLOCKS_VERSION => {
+                wire::decode(&plain).ok().map(|(entry, stamp, past)| (vec![entry], vec![stamp], Some(past)))
+            }
             _ => None,
         }
     }
@@ -113,13 +131,12 @@ impl<S: Storage> Client<S> {
     }
 
     /// Keeps the entries of those whom we no longer know. True if there are any.
-    fn keep_forgotten(
-        &mut self,
-        now: Instant,
-        (entries, stamps): (Vec<Entry>, Stamps),
-    ) -> Result<bool, Error> {
+    fn keep_forgotten(&mut self, now: Instant, (entries, stamps, past): Piece) -> Result<bool, Error> {
         for (entry, stamp) in entries.iter().zip(stamps).filter(|&(_, stamp)| stamp > 0) {
             self.recall_block(now, entry, stamp)?;
+        }
+        if let Some((entry, past)) = entries.first().zip(past) {
+            self.recall_past_blocks(entry, past)?;
         }
         let mut has_any = false;
         for entry in entries {
@@ -139,66 +156,8 @@ impl<S: Storage> Client<S> {
         Ok(has_any)
     }
 
-    /// Repeats a block or an unblock that a forgotten life made, unless ours is later.
-    fn recall_block(&mut self, now: Instant, entry: &Entry, stamp: u64) -> Result<(), Error> {
-        let Some(handle) = self.handle_of_entry(entry)? else { return Ok(()) };
-        let read = |it: &Conversation| (it.contact.clone(), it.inbox.is_of_this_life);
-        let (contact, is_of_this_life) = self.book.read(&self.records, handle, read)?;
-        let is_added_since = self.was_restored() && is_of_this_life && !contact.name.is_empty();
-        let ours: Option<u64> = self.records.find(Table::BlockStamp, handle.into())?;
-        if ours.map_or(is_added_since, |ours| ours >= stamp) {
-            return Ok(());
-        }
-        let trust = match contact.trust {
-            _ if entry.is_blocked => Trust::Blocked,
-            Trust::Blocked if contact.name.is_empty() => Trust::Stranger,
-            Trust::Blocked => Trust::Accepted,
-            trust => trust,
-        };
-        self.set_trust(now, &contact.card.key, trust)?;
-        self.records.put(Table::BlockStamp, handle.into(), &stamp);
-        if contact.trust == Trust::Blocked && !entry.is_blocked {
-            self.backdate_unblock(handle.into(), Instant::ZERO + Duration::from_millis(stamp))?;
-        }
-        Ok(())
-    }
-
-    /// The block had ended by then. What it has discarded since the restore is unconfirmed, and will come again.
-    fn backdate_unblock(&mut self, row: u64, wall: Instant) -> Result<(), Error> {
-        let mut blocks: Vec<Block> = self.records.get_or_default(Table::Blocks, row)?;
-        if let Some(Block { began, ended, .. }) = blocks.last_mut() {
-            let lasted = (wall - began.wall).min(ended.wall - began.wall);
-            *ended = Now { wall: began.wall + lasted, steady: ended.steady.min(began.steady + lasted) };
-        }
-        self.records.put(Table::Blocks, row, &blocks);
-        if let Some(count) = self.records.find(Table::BlockedInBackup, row)? {
-            let mut discarded: Vec<Blocked> = self.records.get_or_default(Table::Blocked, row)?;
-            discarded.truncate(count);
-            self.records.put(Table::Blocked, row, &discarded);
-        }
-        Ok(())
-    }
-
-    /// For a contact who is blocked as the app is restored.
-    pub(super) fn doubt_block(&mut self, handle: u32) -> Result<(), Error> {
-        let discarded: Vec<Blocked> = self.records.get_or_default(Table::Blocked, handle.into())?;
-        self.records.put(Table::BlockedInBackup, handle.into(), &discarded.len());
-        Ok(())
-    }
-
-    /// The trust of someone who is met anew. The device that a backup is from may have blocked them since.
-    pub(super) fn trust_in_roster(&self, key: &ResidentKey) -> Result<Trust, Error> {
-        let (rows, mut is_blocked) =
-            (self.was_restored().then(|| self.records.rows(Table::Forgotten)), false);
-        for row in rows.transpose()?.unwrap_or_default() {
-            let entry: Entry = self.records.get(Table::Forgotten, row)?;
-            is_blocked = if entry.card.key == *key { entry.is_blocked } else { is_blocked };
-        }
-        Ok(if is_blocked { Trust::Blocked } else { Trust::Stranger })
-    }
-
     /// A stand-in may have been identified since, or we may have met its owner anew and never heard of the alias.
-    fn handle_of_entry(&self, entry: &Entry) -> Result<Option<u32>, Error> {
+    pub(super) fn handle_of_entry(&self, entry: &Entry) -> Result<Option<u32>, Error> {
         match entry.alias {
             Some(_) => self.conversation_behind(&entry.card.key, entry.card.mailbox().hint),
             None => Ok(self.book.handle_of(&entry.card.key)),

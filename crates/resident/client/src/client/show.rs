@@ -62,7 +62,7 @@ impl<S: Storage> Client<S> {
                 continue;
             };
             self.events.push(Event::Shown { from, pos, body: body.clone(), age });
-            if self.may_be_from_block(incoming, conversation.handle, &entry, date)? {
+            if self.may_be_from_block(incoming, conversation, &entry, date)? {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }
         }

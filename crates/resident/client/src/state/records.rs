@@ -87,6 +87,8 @@ pub enum Table {
     BlockStamp,
     /// By handle, how many discarded messages the latest restore's backup had.
     BlockedInBackup,
+    /// By the start of a contact's key, the blocks that only a roster has told of.
+    RecalledBlocks,
     /// It has one row.
     Pass = 72,
 }

@@ -249,3 +249,48 @@ fn what_a_lifted_block_discards_before_the_roster_comes_is_shown_when_it_comes_a
     assert_eq!(shown(&world), [b"after it"]);
     assert!(!world.history(B).iter().any(|it| matches!(it, Event::MayBeFromBlock { .. })));
 }
+
+#[test]
+fn a_block_that_began_and_ended_since_the_backup_still_holds_for_what_was_written_in_it() {
+    for (is_contact, is_told) in [(true, true), (true, false), (false, true)] {
+        let mut world = if is_contact { World::friends() } else { World::strangers(3) };
+        // With no handshake, every life of B can open what A writes.
+        world.outlook = BUSY;
+        let backup = world.backup(B);
+        world.send(A, B, "before");
+        world.flush();
+        set_trust(&mut world, Trust::Blocked);
+        world.wait(secs(3600));
+        world.send(A, B, "discarded");
+        world.flush();
+        world.send(A, B, "slow");
+        world.wait(secs(3600));
+        set_trust(&mut world, Trust::Accepted);
+        world.wait(secs(3600));
+        world.send(A, B, "after");
+        for _ in 0..1 + usize::from(is_contact) {
+            world.restore(B, backup.clone(), is_told);
+        }
+        world.calm(5);
+        let is_label = |it: &&Event| matches!(it, Event::MayBeFromBlock { .. });
+        assert_eq!(shown(&world), [&b"slow"[..], b"after"], "{is_contact} {is_told}");
+        assert_eq!(world.history(B).iter().filter(is_label).count(), 1);
+    }
+}
+
+/// The sample has a piece of each version, all of B's, in which A was blocked for an hour and then let be.
+#[test]
+fn a_roster_of_each_version_opens() {
+    let pieces: Vec<bytes::Bytes> = postcard::from_bytes(include_bytes!("rosters_1_to_3.bin")).unwrap();
+    assert_eq!(Vec::from_iter(pieces.iter().map(|it| it[0])), [1, 2, 3]);
+    for (piece, is_forgotten, is_shown) in [(0, true, true), (1, false, false), (2, false, false)] {
+        let mut world = World::friends();
+        let backup = if is_forgotten { Phone::default() } else { world.backup(B) };
+        world.wait(secs(5));
+        world.send(A, B, "discarded");
+        world.deposits.insert(B, vec![pieces[piece].clone()]);
+        world.restore(B, backup, true);
+        world.flush();
+        assert_eq!(shown(&world).len(), usize::from(is_shown), "{piece}");
+    }
+}

@@ -73,6 +73,17 @@ impl Store {
                     WHERE contact = ? AND pos = ?";
                 self.run(sql, (hex::encode(from.0), pos.cast_signed()))
             }
+            Event::RecalledBlock { from, span } => {
+                let sql = "SELECT pos FROM message WHERE contact = ? AND state = 'received' AND NOT may_be_from_block
+                    AND written_at_ms BETWEEN ? AND ?";
+                let [start, end] = [span.start, span.end].map(|it| (it.as_micros() / 1000).cast_signed());
+                for pos in self.rows(sql, (hex::encode(from.0), start, end), |row| row.get::<_, i64>(0))? {
+                    let pos = pos.cast_unsigned();
+                    self.put(from, Place::Theirs { pos }, State::Received, revisions.take())?;
+                    self.record(&Event::MayBeFromBlock { from: *from, pos }, revisions)?;
+                }
+                Ok(())
+            }
             Event::Pending { from, positions } => {
                 self.open_gap(from, positions.clone(), self.kind_of_gap(from)?, revisions)
             }

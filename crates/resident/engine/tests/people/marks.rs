@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_engine::api::{Command, Content, Label, Message, State, Trust};
 
-use crate::county::County;
+use crate::county::{County, HALL, HILL, QUAY};
 use crate::street::{ANA, BEN, CAI, EVE, NEED, NO_NEED, street};
 
 fn states(street: &mut County, who: usize, contact: &str) -> Vec<State> {
@@ -195,4 +195,41 @@ fn a_name_is_only_the_line_before_a_card_whatever_ends_the_lines() {
     let mut street = street();
     let mail = format!("Dear Ana,\rhere is my card:\r{}\rLove", street.card_of(BEN));
     assert_eq!(street.add_card(ANA, mail).name, "Ben");
+}
+
+/// Her home and its mirror have the roster, and are off while she is restored at Ben's gateway, where he writes.
+fn before_the_roster_comes() -> County {
+    let mut street = street();
+    street.know(ANA, &[BEN]);
+    street.know(BEN, &[ANA]);
+    street.say(BEN, "Ana", "Hello");
+    street.run_s(60);
+    let backup = street.back_up(ANA);
+    street.kill_node(HILL);
+    street.order(ANA, Command::SetTrust { contact: "Ben".into(), trust: Trust::Blocked });
+    street.run_s(60);
+    street.restore(ANA, backup);
+    [HALL, QUAY].into_iter().for_each(|node| street.kill_node(node));
+    street.start_node(HILL);
+    [ANA, BEN].into_iter().for_each(|who| street.go(who, HILL));
+    street.run_s(60);
+    street.say(BEN, "Ana", "I know where you are");
+    street.run_s(60);
+    street
+}
+
+#[test]
+fn what_was_shown_before_a_slow_roster_told_of_its_senders_block_is_folded_then() {
+    let mut street = before_the_roster_comes();
+    [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
+    street.run_s(300);
+    assert_eq!(street.look_at(ANA, "Ben").trust, Trust::Blocked);
+    assert_eq!(states(&mut street, ANA, "Ben").last(), Some(&State::Folded));
+    assert_eq!(street.has_read(ANA), ["Hello"]);
+}
+
+#[test]
+#[should_panic(expected = "it is shown")]
+fn known_issue_a_block_holds_after_a_restore_while_its_roster_is_out_of_reach() {
+    assert_eq!(before_the_roster_comes().has_read(ANA), ["Hello"], "it is shown");
 }

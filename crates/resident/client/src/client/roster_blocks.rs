@@ -1,0 +1,160 @@
+//! What a [roster](super::roster) tells a restored app of the blocks that its backup lacks.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lifetime, ResidentKey};
+use serde::{Deserialize, Serialize};
+
+use super::Client;
+use super::roster::Entry;
+use crate::state::{Block, Blocked, Conversation, Table};
+use crate::wire::Fingerprint;
+use crate::{Error, Event, Now, Storage, Trust};
+
+/// So many of each always fit a text.
+const MOST_SPANS: usize = 32;
+const MOST_DISCARDED: usize = 256;
+
+/// One contact's blocks, as far as another device can use them. Each list has the latest last.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct PastBlocks {
+    /// Those that have ended, by the wall clock.
+    pub spans: Vec<Range<Instant>>,
+    pub discarded: Vec<Fingerprint>,
+}
+
+impl PastBlocks {
+    fn without(mut self, other: &Self) -> Self {
+        self.spans.retain(|it| !other.spans.contains(it));
+        self.discarded.retain(|it| !other.discarded.contains(it));
+        self
+    }
+
+    fn then(mut self, later: Self) -> Self {
+        self = self.without(&later);
+        self.spans.extend(later.spans);
+        self.discarded.extend(later.discarded);
+        self
+    }
+
+    fn latest(mut self) -> Self {
+        self.spans.drain(..self.spans.len().saturating_sub(MOST_SPANS));
+        self.discarded.drain(..self.discarded.len().saturating_sub(MOST_DISCARDED));
+        self
+    }
+}
+
+/// By key, as the app may have yet to meet them again.
+fn row_of(key: &ResidentKey) -> u64 {
+    key.0[..7].iter().fold(0, |row, &byte| row << 8 | u64::from(byte))
+}
+
+impl<S: Storage> Client<S> {
+    /// Those that only a roster has told of.
+    pub(super) fn recalled_blocks(&self, key: &ResidentKey) -> Result<PastBlocks, Error> {
+        self.records.get_or_default(Table::RecalledBlocks, row_of(key))
+    }
+
+    fn past_blocks(&self, handle: u32, key: &ResidentKey, is_blocked: bool) -> Result<PastBlocks, Error> {
+        let mut blocks = self.blocks(handle)?;
+        blocks.pop_if(|_| is_blocked);
+        let spans = blocks.iter().map(|it| it.began.wall..it.ended.wall).collect();
+        let discarded = self.blocked(handle)?.iter().filter_map(|it| it.fingerprint).collect();
+        Ok(self.recalled_blocks(key)?.then(PastBlocks { spans, discarded }))
+    }
+
+    /// For the roster, while mail from one of them may still come.
+    pub(super) fn live_blocks(&self, now: Instant, entry: &Entry) -> Result<Option<PastBlocks>, Error> {
+        let past = self.past_blocks(entry.handle, &entry.card.key, entry.is_blocked)?.latest();
+        let is_live = |span: &Range<Instant>| self.wall(now) - span.end < Lifetime::LONGEST.duration();
+        Ok((past.spans.iter().any(is_live) || entry.is_blocked && !past.discarded.is_empty()).then_some(past))
+    }
+
+    pub(super) fn recall_past_blocks(&mut self, entry: &Entry, past: PastBlocks) -> Result<(), Error> {
+        let (from, known) = match self.handle_of_entry(entry)? {
+            Some(handle) => {
+                let contact = self.book.read(&self.records, handle, |it| it.contact.clone())?;
+                let key = contact.card.key;
+                (key, self.past_blocks(handle, &key, contact.trust == Trust::Blocked)?)
+            }
+            None => (entry.card.key, self.recalled_blocks(&entry.card.key)?),
+        };
+        let news = past.without(&known);
+        if news != PastBlocks::default() {
+            let tell = |span: &Range<Instant>| Event::RecalledBlock { from, span: span.clone() };
+            self.events.staged.extend(news.spans.iter().map(tell));
+            let recalled = self.recalled_blocks(&from)?.then(news).latest();
+            self.records.put(Table::RecalledBlocks, row_of(&from), &recalled);
+        }
+        Ok(())
+    }
+
+    /// Repeats a block or an unblock that a forgotten life made, unless ours is later.
+    pub(super) fn recall_block(&mut self, now: Instant, entry: &Entry, stamp: u64) -> Result<(), Error> {
+        let Some(handle) = self.handle_of_entry(entry)? else { return Ok(()) };
+        let read = |it: &Conversation| (it.contact.clone(), it.inbox.is_of_this_life);
+        let (contact, is_of_this_life) = self.book.read(&self.records, handle, read)?;
+        let is_added_since = self.was_restored() && is_of_this_life && !contact.name.is_empty();
+        let ours: Option<u64> = self.records.find(Table::BlockStamp, handle.into())?;
+        if ours.map_or(is_added_since, |ours| ours >= stamp) {
+            return Ok(());
+        }
+        let trust = match contact.trust {
+            _ if entry.is_blocked => Trust::Blocked,
+            Trust::Blocked if contact.name.is_empty() => Trust::Stranger,
+            Trust::Blocked => Trust::Accepted,
+            trust => trust,
+        };
+        self.set_trust(now, &contact.card.key, trust)?;
+        self.records.put(Table::BlockStamp, handle.into(), &stamp);
+        let wall = Instant::ZERO + Duration::from_millis(stamp);
+        match (contact.trust == Trust::Blocked, entry.is_blocked) {
+            (true, false) => self.backdate_unblock(handle, wall),
+            (false, true) => {
+                let span = wall..self.wall(now).max(wall) + Lifetime::LONGEST.duration();
+                self.events.push(Event::RecalledBlock { from: contact.card.key, span });
+                self.amend_latest_block(handle, |block| block.began.wall = block.began.wall.min(wall))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn amend_latest_block(&mut self, handle: u32, amend: impl FnOnce(&mut Block)) -> Result<(), Error> {
+        let mut blocks = self.blocks(handle)?;
+        blocks.last_mut().map(amend);
+        self.records.put(Table::Blocks, handle.into(), &blocks);
+        Ok(())
+    }
+
+    /// The block had ended by then. What it has discarded since the restore is unconfirmed, and will come again.
+    fn backdate_unblock(&mut self, handle: u32, wall: Instant) -> Result<(), Error> {
+        self.amend_latest_block(handle, |Block { began, ended, .. }| {
+            let lasted = (wall - began.wall).min(ended.wall - began.wall);
+            *ended = Now { wall: began.wall + lasted, steady: ended.steady.min(began.steady + lasted) };
+        })?;
+        if let Some(count) = self.records.find(Table::BlockedInBackup, handle.into())? {
+            let mut discarded: Vec<Blocked> = self.blocked(handle)?;
+            discarded.truncate(count);
+            self.records.put(Table::Blocked, handle.into(), &discarded);
+        }
+        Ok(())
+    }
+
+    /// For a contact who is blocked as the app is restored.
+    pub(super) fn doubt_block(&mut self, handle: u32) -> Result<(), Error> {
+        self.records.put(Table::BlockedInBackup, handle.into(), &self.blocked(handle)?.len());
+        Ok(())
+    }
+
+    /// The trust of someone who is met anew. The device that a backup is from may have blocked them since.
+    pub(super) fn trust_in_roster(&self, key: &ResidentKey) -> Result<Trust, Error> {
+        let (rows, mut is_blocked) =
+            (self.was_restored().then(|| self.records.rows(Table::Forgotten)), false);
+        for row in rows.transpose()?.unwrap_or_default() {
+            let entry: Entry = self.records.get(Table::Forgotten, row)?;
+            is_blocked = if entry.card.key == *key { entry.is_blocked } else { is_blocked };
+        }
+        Ok(if is_blocked { Trust::Blocked } else { Trust::Stranger })
+    }
+}
