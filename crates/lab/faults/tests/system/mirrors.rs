@@ -134,9 +134,8 @@ fn a_ward_and_its_mirror_do_not_both_give_up_custody() {
     crate::stranded::play_open("211004176");
 }
 
-/// Its cause has not been traced.
+/// Its record is corrupted while it waits for the radio.
 #[test]
-#[should_panic(expected = "with a second disk in reach")]
-fn known_issue_a_saved_message_gets_to_a_second_disk_among_many_rollbacks() {
+fn a_saved_message_gets_to_a_second_disk_among_many_rollbacks() {
     crate::stranded::play_open("one_disk_41");
 }

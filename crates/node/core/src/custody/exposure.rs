@@ -5,7 +5,7 @@
 //! train, or a copy that has come back. Another node's message is exposed once it has to wait here, as its origin may lose its
 //! disk meanwhile, and can't say so. That copy is probably a third, so it has a lower [`Rank`].
 
-use harbor_bundle::Lane;
+use harbor_bundle::{Instant, Lane};
 use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
@@ -137,8 +137,19 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn all_exposed(&self) -> impl Iterator<Item = Tag> {
-        let keys = (0..self.index.end() as u32).map(Key).filter(|&key| self.exposure.has(key));
-        keys.filter_map(|key| Some(Tag::of(key, &self.index.get(key)?)))
+        self.exposed_from(0).filter_map(|key| Some(Tag::of(key, &self.index.get(key)?)))
+    }
+
+    fn exposed_from(&self, first: u32) -> impl Iterator<Item = Key> {
+        (first..self.index.end() as u32).map(Key).filter(|&key| self.exposure.has(key))
+    }
+
+    /// Reads the next exposed record, and gives its size. `None` after the last, or if the disk fails, which can take seconds.
+    pub fn check_exposed(&mut self, now: Instant, after: Option<Key>) -> Option<(Key, u64)> {
+        let key = self.exposed_from(after.map_or(0, |Key(key)| key + 1)).next()?;
+        let bytes = self.store.record_len(key).unwrap_or(0) as u64;
+        let has_failed = self.record_now(now, key).is_none() && self.index.get(key).is_some();
+        (!has_failed).then_some((key, bytes))
     }
 
     pub fn exposed_copies(&self, whose: Fingerprint) -> impl Iterator<Item = Tag> {

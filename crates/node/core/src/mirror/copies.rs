@@ -4,6 +4,7 @@
 //! to it, and goes only once the ward has it on its disk.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lingering::Lingering;
 use super::rows::{self, Item, Label, Name, PIECE_BYTES, ToHolder, ToWard};
+use super::scrub::Scrub;
 use super::ties::Run;
 use crate::custody::record::COPY_V1;
 use crate::custody::{Index, Rank, Record, Tag};
@@ -98,6 +100,7 @@ pub struct Copies {
     /// Acknowledgements that wait for the disk.
     answers: Vec<(Mark, NodeId, ToWard)>,
     lingering: Lingering,
+    scrub: Scrub<(NodeId, Name)>,
 }
 
 /// Where copies are kept, with its clock's reading.
@@ -304,6 +307,27 @@ impl Copies {
         let mut start = Record::decode(&row).ok_or(Error::Corrupt)?;
         start.bundle.age += shelf.uptime.saturating_sub(header.written);
         Ok(start.encode().into())
+    }
+
+    /// Drops the copies that it finds corrupt. Returns their wards, whose tables now differ.
+    pub fn scrub<D: Disk>(&mut self, now: Instant, store: &mut Store<D>) -> Vec<NodeId> {
+        let (held, mut corrupt) = (&self.held, Vec::new());
+        self.scrub.drive(now, |after| {
+            let mut wards = held.range(after.map_or(NodeId(0), |it| it.0)..);
+            let (ward, (&name, copy)) = wards.find_map(|(&ward, held)| {
+                let start =
+                    after.filter(|it| it.0 == ward).map_or(Bound::Unbounded, |it| Bound::Excluded(it.1));
+                Some((ward, held.range((start, Bound::Unbounded)).next()?))
+            })?;
+            match (!store.stats().failing).then(|| store.get(copy.key))? {
+                Ok(_) => {}
+                Err(Error::Corrupt) => corrupt.push((ward, name.0)),
+                Err(_) => return None,
+            }
+            Some(((ward, name), copy.bytes.into()))
+        });
+        corrupt.iter().for_each(|&(ward, item)| self.remove(store, ward, item));
+        corrupt.into_iter().map(|(ward, _)| ward).collect()
     }
 
     pub fn hear<D: Disk>(

@@ -59,6 +59,9 @@ impl<D: Disk> SecondFolder<D> {
         if self.copies.bytes() > 0 && self.timekeeper.next <= now {
             self.timekeeper.write(now, &self.clock, &mut self.store);
         }
+        if !self.copies.scrub(now, &mut self.store).is_empty() {
+            self.peer.meet();
+        }
         let mut shelf = Shelf { store: &mut self.store, bundles: None, uptime: self.clock.uptime(now) };
         // The disk may be the store's own, which needs its last room more.
         self.copies.end_lingering(shelf.store);

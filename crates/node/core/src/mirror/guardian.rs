@@ -89,6 +89,9 @@ impl Guardian {
             self.copies.hear(now, &mut shelf(cx), (node, &mut ward.peer), letter, room);
         }
         self.copies.end_lingering(cx.custody.store_mut());
+        for node in self.copies.scrub(now, cx.custody.store_mut()) {
+            self.wards.entry(node).and_modify(|ward| ward.peer.meet());
+        }
         self.give_way(cx);
         for (&node, ward) in &mut self.wards {
             ward.act(cx, node, &mut self.copies, deposits);

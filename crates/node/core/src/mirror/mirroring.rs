@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::{BundleId, Instant, Lane};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
-use harbor_store::{Disk, Mark};
+use harbor_store::{Disk, Key, Mark};
 use harbor_sync::{Message, Turn};
 
 use super::duplicates;
@@ -16,6 +16,7 @@ use super::holders::{Holder, Original, SHUNNING, View, is_far};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, Progress, ToHolder, ToWard, new_peer};
+use super::scrub::Scrub;
 use super::ties;
 use crate::apps::{AppId, Apps};
 use crate::context::Context;
@@ -53,6 +54,7 @@ pub struct Mirroring {
     /// Releases that a holder has yet to hear of, by when they are written down.
     unheard: VecDeque<(Instant, Release)>,
     file: Option<(Item, Bytes)>,
+    scrub: Scrub<Key>,
     damaged_records: u64,
     pub folder: Option<FolderPost>,
 }
@@ -76,6 +78,9 @@ impl Mirroring {
         let from_folder = self.folder.iter_mut().flat_map(|folder| folder.incoming.drain(..));
         letters.extend(from_folder.filter_map(|letter| Some((cx.me, postcard::from_bytes(&letter).ok()?))));
         letters.into_iter().for_each(|(node, letter)| self.hear(cx, apps, node, letter));
+        if !self.sound.is_empty() && !cx.custody.store_stats().failing {
+            self.scrub.drive(cx.now, |after| cx.custody.check_exposed(cx.now, after));
+        }
         self.take_changes(cx, apps);
         self.review_releases(cx);
         let me = cx.me;

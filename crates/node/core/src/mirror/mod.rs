@@ -9,6 +9,7 @@
 //! | `copies` | The holder's side: inert records, what it answers, and what is `lingering` on a disk that fails |
 //! | `guardian` | A node as a holder, which sends the copies on when their ward has gone |
 //! | `duplicates` | Files that were sent on for a ward which still has them |
+//! | `scrub` | Both sides read their records again, to find damage while the other's is sound |
 //! | `folder` | A second folder as a holder, for a node with no mirror |
 
 mod copies;
@@ -21,6 +22,7 @@ mod mirroring;
 mod queued;
 mod returns;
 mod rows;
+mod scrub;
 pub mod ties;
 
 pub use copies::{Copies, mirrored_bundles};

@@ -41,6 +41,19 @@ fn triangle(storage_mib: [u32; 3]) -> Rig {
 }
 
 #[test]
+fn mail_that_is_corrupted_while_it_waits_is_soon_on_two_disks_again() {
+    for (damaged, seed) in [0, 1].into_iter().flat_map(|node| (0..3).map(move |seed| (node, seed))) {
+        let mut rig = Rig::line(&[64; 2]);
+        let mail = waiting_mail(&mut rig, 0);
+        rig.node(damaged).disk_mut().corrupt(seed);
+        rig.run_s(80);
+        rig.wipe(1 - damaged);
+        rig.run_s(20);
+        collects(&mut rig, &mail, 0);
+    }
+}
+
+#[test]
 fn a_gateway_gets_its_mail_back_each_time_that_it_is_wiped_or_rolled_back() {
     for (home, is_wiped) in [(0, true), (0, false), (1, true), (1, false)] {
         let mut rig = Rig::line(&[64; 2]);
