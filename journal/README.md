@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [enrolment](enrolment.md): Enrolling with three desks, and how the others learn a name
 - [lifetime](lifetime.md): What else hung on 72 hours
 - [calls-at-gateways](calls-at-gateways.md): A call as one value that only gateways move
+- [dispatchers-abroad](dispatchers-abroad.md): Keeping a call alike for a dispatcher in another county
 
 ## The app and phones
 

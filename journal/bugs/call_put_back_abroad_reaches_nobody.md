@@ -9,4 +9,6 @@
 - **Cause (read):** the take makes Ana's app release the call. `send_marks_home` (client/calls/abroad.rs) sends only `Marks`, with no sealed word, and no gateway abroad keeps the call. Sending the word with its marks (`ToDispatcher::Mine { sealed, marks }`) should mend it, and would also give colleagues the calls that she has taken or closed there.
 - **Repeats:** 2 of 2. The control passes. **A regression from 43f8cd2d:** 867559bb passes. On 0.5.0 the script reaches no verdict.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Fix.** [Letters keep her copy of the call alike](../dispatchers-abroad.md), which also has the cost.
+
+**Tests.** The script, and `a_call_that_is_put_back_abroad_reaches_a_colleague_with_its_replies` in the engine's `travels`. Both failed without the fix.

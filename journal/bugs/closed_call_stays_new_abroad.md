@@ -8,4 +8,6 @@
 - **Cause (read):** marks go to her only in `answer_marks` (client/calls/abroad.rs). Nobody knows that she shows the call. She could write `Marks(word, empty)` on showing it, and desks could write each change (marks, words) to those who have written of that call. The node also makes her a copy, so it could note that.
 - **Repeats:** 2 of 2. The control passes. **New with 43f8cd2d:** both older programs pass, as she never has the call.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Fix.** [Letters keep her copy of the call alike](../dispatchers-abroad.md), which also has the cost.
+
+**Tests.** The script, and `a_dispatcher_abroad_hears_what_a_colleague_does_with_a_call_that_she_shows` in the engine's `travels`. Both failed without the fix.

@@ -9,4 +9,6 @@
 - **Cause (read):** `evacuees` (node/core/src/apps/calls.rs) is used only if no desk is left, even for a word that is addressed to the holder. Bob's app, which knows from her letter that she holds the call from abroad, writes nothing to her.
 - **Repeats:** 3 of 3, with Bob at her desk or at another. The control passes. **New with 43f8cd2d:** both older programs pass, as she never has the call.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Fix.** [Letters keep her copy of the call alike](../dispatchers-abroad.md), which also has the cost.
+
+**Tests.** The script, and `a_holder_abroad_gets_later_words_wherever_she_took_the_call` in the engine's `travels`. Both failed without the fix.

@@ -6,10 +6,8 @@ Found by a tester, which is a model.
 
 **Cause.** The fix for [call_stays_with_dispatcher_abroad](call_stays_with_dispatcher_abroad.md) declined each call unread. Only the answer does harm, as it ends the search for a desk, and no gateway abroad can move a call on.
 
-**Fix.** Her app shows the call, and leaves it with the nodes until she has taken it. It answers the caller only if the plan lists no other dispatcher. A node at home that has no desk left to try sends her a copy. Her marks go to the other dispatchers as letters, and they answer with any that she lacks.
+**Fix.** Her app shows the call, and leaves it with the nodes until she has taken it. It answers the caller only if the plan lists no other dispatcher. A node at home that has no desk left to try sends her a copy.
 
 **Tests.** The script, `call_from_home_misses_desk_abroad`, and `a_dispatcher_who_is_abroad_gets_a_call_that_no_other_desk_can_take` in the engine's `travels`.
 
-**Cost.** One emergency to each other dispatcher for each mark that is made abroad. She hears of their marks only when she makes one, or is back.
-
-**Why it stays.** A new tester found four bugs in this fix, which are open: [a call that is put back](call_put_back_abroad_reaches_nobody.md), [later words](holder_abroad_misses_later_words.md), [a close](closed_call_stays_new_abroad.md) and [replies](reply_from_abroad_hidden_from_colleague.md). Each begins once a person has seen the call. Without the fix nobody saw it, which is worse.
+**What failed.** At first only her marks went to the other dispatchers, as letters. A new tester found four bugs in that: [a call that is put back](call_put_back_abroad_reaches_nobody.md), [later words](holder_abroad_misses_later_words.md), [a close](closed_call_stays_new_abroad.md) and [replies](reply_from_abroad_hidden_from_colleague.md). [Letters now carry the whole value](../dispatchers-abroad.md).

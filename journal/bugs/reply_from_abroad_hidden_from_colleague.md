@@ -8,4 +8,6 @@
 - **Cause (read):** `share_reply` only tells her gateway, which is dropped abroad (`stays_at_home`). `send_marks_home` has no twin for replies, though `ToDispatcher::Said` is still read.
 - **Repeats:** 6 of 6 in variants. The control passes. **New with 43f8cd2d:** both older programs pass, as she never has the call.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Fix.** [Letters keep her copy of the call alike](../dispatchers-abroad.md), which also has the cost.
+
+**Tests.** The script, and `a_call_that_is_put_back_abroad_reaches_a_colleague_with_its_replies` in the engine's `travels`. Both failed without the fix.

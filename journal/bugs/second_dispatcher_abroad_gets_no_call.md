@@ -8,4 +8,10 @@
 - **Cause (read):** the caller's app addresses one dispatcher, and a host's node skips calls whose `to.home.is_abroad()` (`review_calls`). Her app's reminders (`remind`, progress.rs) could go to the other listed dispatchers while she is abroad.
 - **Repeats:** 3 of 3. The control passes. Both older programs fail too.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Fix.** When a host's gateway says that it has no path to her county, the caller's app sends a copy to each further dispatcher. The copies have the call's whole lifetime, so one who comes later gets it with the caller gone.
+
+**Tests.** The script, and `every_dispatcher_at_a_hosts_shelter_gets_a_call_while_their_county_is_dark` in the engine's `travels`. Both failed without the fix.
+
+**What was rejected.** Sending the reminders to others: they live a minute, and need her app. A host that offers calls to any app which says that it is a dispatcher: it can't check that.
+
+**Cost.** A copy for each dispatcher, charged as a repeat. If the county comes back with the call still unanswered, every desk shows it.

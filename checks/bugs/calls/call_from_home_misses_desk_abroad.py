@@ -3,19 +3,13 @@ Right: Bea gets the call. She takes it, and Bob sees that when he starts his app
 
 import time
 
-from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from apps import app, lines
+from counties_rig import Wifi, calls, run, start, status
 from desks import queue
-from regions import gateway, region
+from evacuation import WORDS, found_counties
 from rig import CONTROL, finish, until
 
-WORDS = "My father can't breathe"
-
-region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
-appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
-treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
-start("quay", 0, "bay"), start("depot", 1, "hill")
+found_counties("bea", "bob"), start("quay", 0, "bay")
 Wifi("ana", 0), Wifi("bob", 0), Wifi("bea", 0 if CONTROL else 1), run("bea"), run("ana")
 assert until(lambda: status("bea")["gateway"] and status("ana")["gateway"], 60)
 app("ana", "call", WORDS, "--until", "saved")

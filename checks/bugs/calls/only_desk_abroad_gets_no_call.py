@@ -3,27 +3,16 @@ Right: a person gets the call, as under 0.5.0. Bea's app now declines it in sile
 
 import time
 
-from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from counties_rig import Wifi, calls, start
 from desks import stages
+from evacuation import BAY, HILL, WORDS, call_on_the_road, found_counties
 from nodes import node_counts
-from regions import gateway, region
 from rig import CONTROL, finish, until
 
-WORDS = "My father can't breathe"
-
-region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
-appoint("bea", "quay", "bay")
-treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
+found_counties("bea")
 if CONTROL:
-    start("quay", 0, "bay")
-wifi = Wifi("ana")
-Wifi("bea", 0 if CONTROL else 1), run("bea"), run("ana")
-assert until(lambda: status("bea")["gateway"], 60)
-time.sleep(5)
-app("ana", "call", WORDS, "--until", "waiting")
-wifi.join(1)
+    start("quay", BAY, "bay")
+Wifi("bea", BAY if CONTROL else HILL), call_on_the_road("bea")
 has_it = until(lambda: time.sleep(2) or WORDS in calls("bea"), 90)
 finish(
     has_it,

@@ -3,26 +3,14 @@ Right: Bob gets the call. It waits for Bea alone. (CONTROL: it is Bea who is the
 
 import time
 
-from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from counties_rig import Wifi, calls
 from desks import stages
-from regions import gateway, region
+from evacuation import HILL, WORDS, call_on_the_road, found_counties
 from rig import CONTROL, finish, until
 
-WORDS = "My father can't breathe"
-
-region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
-appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
-treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
-start("depot", 1, "hill")
+found_counties("bea", "bob")
 who = "bea" if CONTROL else "bob"
-wifi = Wifi("ana")
-Wifi(who, 1), run(who), run("ana")
-assert until(lambda: status(who)["gateway"], 60)
-time.sleep(5)
-app("ana", "call", WORDS, "--until", "waiting")
-wifi.join(1)
+Wifi(who, HILL), call_on_the_road(who)
 finish(
     until(lambda: time.sleep(2) or WORDS in calls(who), 80),
     "the dispatcher at the caller's gateway has the call",

@@ -31,6 +31,8 @@ pub struct Link {
     pub postponed: BTreeMap<BundleId, Obstacle>,
     /// The node's latest word on any home.
     pub outlook: Option<(NodeId, Outlook)>,
+    /// The calls that have gone to every dispatcher on this attachment.
+    pub copied_calls: BTreeSet<BundleId>,
     pub rivalry: Rivalry,
     pub unread: Unread,
     pub waiting: BTreeMap<Mailbox, Waiting>,
@@ -90,6 +92,7 @@ impl<S: Storage> Client<S> {
         self.link.repeats = Repeats::default();
         self.link.unread = Unread::default();
         self.link.waiting.clear();
+        self.link.copied_calls.clear();
         self.packets = Outputs::new();
     }
 
@@ -141,6 +144,9 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
                 if (to_home, outlook) == (self.card().home, Outlook::Fast) {
                     self.link.rivalry.settle_claim();
+                }
+                if (to_home, outlook) == (self.card().home, Outlook::NoPath) && self.is_abroad() {
+                    self.call_every_dispatcher(now);
                 }
                 self.events.push(Event::Outlook { to_home, outlook });
                 self.link.outlook = Some((to_home, outlook));

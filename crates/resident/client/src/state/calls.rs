@@ -105,7 +105,7 @@ pub struct Pursuit {
     pub nonce: Option<u32>,
     /// That of the plan's grid, on which the position is.
     pub origin: Option<Position>,
-    /// Under keys for calls that the plan has since replaced.
+    /// Under keys for calls that the plan has since replaced, or as copies for further dispatchers.
     pub earlier: Vec<SealedCall>,
     pub shown_by: Vec<ResidentKey>,
     pub marks: Marks,
@@ -126,7 +126,7 @@ pub enum Heard {
     Pending(u64, Expiry),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SealedCall {
     pub call: CallId,
     pub secret: Secret,

@@ -164,6 +164,11 @@ pub enum Remark {
         reply: Reply,
         sent_as: Option<[u8; 4]>,
     },
+    /// This dispatcher has had the call on both sides of the border by turns, and is abroad if that is an odd number of times.
+    Crossed {
+        by: Initials,
+        times: u8,
+    },
 }
 
 /// Replies sort in the order in which they were written.
@@ -178,7 +183,7 @@ pub struct Reply {
     pub words: Bytes,
 }
 
-/// Only 0.4.0 and earlier sealed any but `Marks` and `Secrets`.
+/// Only 0.4.0 and earlier sealed any but `Secrets` and `Part`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDispatcher {
     /// How earlier releases shared a call with colleagues.
@@ -225,6 +230,8 @@ pub enum ToDispatcher {
     },
     /// For a newcomer: the dispatchers' secrets from under an operator's key that was lost, which no plan can give.
     Secrets(Vec<[u8; 32]>),
+    /// Of the call with this name, to or from a dispatcher who is abroad.
+    Part(harbor_calls::Name, harbor_calls::Row),
 }
 
 /// Comes before the [`CallText`] of a call that a dispatcher has sealed in its caller's place.

@@ -15,6 +15,7 @@ use harbor_engine::{Database, Engine, Now};
 use harbor_region::{Alerter, Desk, Division, NodeId, OperatorKey, Plan, Position, Survey};
 use harbor_stack::{self as stack, AppConnection, Atlas, Config, Output, Stack};
 use harbor_store::MemoryDisk;
+use harbor_stream::{self as stream, Connection};
 use serde::de::DeserializeOwned;
 
 pub const BAY: usize = 0;
@@ -25,7 +26,7 @@ pub const DISPATCH: &str = "Emergency call";
 const TICK: Duration = Duration::from_millis(100);
 const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
-/// No border link ever comes up, so a desk has only the calls that were made in its own network.
+/// No border link comes up unless the coast is [joined](Coast::joined), so a desk has only the calls that were made in its own network.
 const MAP: &str = r#"
 node = [
     { name = "quay", kind = "gateway", storage_mib = 64, county = "bay" },
@@ -66,6 +67,8 @@ pub struct Coast {
     nodes: Vec<Stack<MemoryDisk>>,
     people: Vec<Person>,
     last_number: u64,
+    /// The counties at the ends of each connection, if borders work.
+    pipes: Option<BTreeMap<Connection, [usize; 2]>>,
 }
 
 fn address(county: usize) -> String {
@@ -75,10 +78,25 @@ fn address(county: usize) -> String {
 impl Coast {
     /// The dispatchers of Bay and Hill, who also issue alerts, have their counties' numbers. It returns Ana of Bay too.
     pub fn new() -> (Self, usize) {
+        Self::with_pipes(None)
+    }
+
+    /// The same, with Bay's borders up.
+    pub fn joined() -> (Self, usize) {
+        Self::with_pipes(Some(BTreeMap::new()))
+    }
+
+    fn with_pipes(pipes: Option<BTreeMap<Connection, [usize; 2]>>) -> (Self, usize) {
         let Survey { region, counties, .. } = Survey::parse(MAP).unwrap();
         let division = Division::new(region, &counties, 1, |part| OperatorKey::new([part as u8; 32]));
-        let mut coast =
-            Self { now: Instant::ZERO, division, nodes: Vec::new(), people: Vec::new(), last_number: 0 };
+        let mut coast = Self {
+            now: Instant::ZERO,
+            division,
+            nodes: Vec::new(),
+            people: Vec::new(),
+            last_number: 0,
+            pipes,
+        };
         for county in [BAY, HILL, MOOR] {
             coast.sign(county, |plan| {
                 plan.region.nodes[0].site.apps = address(county).parse().ok();
@@ -280,7 +298,7 @@ impl Coast {
     }
 
     fn drive(&mut self, county: usize) {
-        let (node, now) = (&mut self.nodes[county], self.now);
+        let (node, now, mut across) = (&mut self.nodes[county], self.now, Vec::new());
         node.drive(now);
         for output in Vec::from_iter(std::iter::from_fn(|| node.poll_output())) {
             match output {
@@ -293,8 +311,31 @@ impl Coast {
                     let ends = self.people.iter_mut().flat_map(|person| person.sockets.values_mut());
                     ends.filter(|it| it.1 == connection).for_each(|(.., end)| end.send(&packet));
                 }
+                Output::Stream(output) => across.push(output),
                 _ => {}
             }
         }
+        across.into_iter().for_each(|output| self.pipe(county, output));
+    }
+
+    fn pipe(&mut self, from: usize, output: stream::Output) {
+        let Some(pipes) = &mut self.pipes else { return };
+        let (connection, input) = match output {
+            stream::Output::Dial(link) => {
+                let far = 1 + self.division.parts[from].links[link.index()].index();
+                self.last_number += 1;
+                let connection = Connection(self.last_number);
+                pipes.insert(connection, [BAY, far]);
+                let opened = stream::Input::Opened { connection, dialled: Some(link) };
+                self.nodes[from].handle(self.now, stack::Input::Stream(opened));
+                (connection, stream::Input::Opened { connection, dialled: None })
+            }
+            stream::Output::Write { connection, bytes } => {
+                (connection, stream::Input::Received { connection, bytes })
+            }
+            stream::Output::Close { connection } => (connection, stream::Input::Closed { connection }),
+        };
+        let to = pipes[&connection].into_iter().find(|&end| end != from).unwrap();
+        self.nodes[to].handle(self.now, stack::Input::Stream(input));
     }
 }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
 mod coast;
+mod dispatchers;
 mod random;
 
 use harbor_engine::api::{

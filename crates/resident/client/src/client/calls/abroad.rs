@@ -1,15 +1,32 @@
-//! A dispatcher in another county, where no gateway keeps her calls, moves them on or tells other desks of her marks.
+//! A dispatcher in another county, where no gateway keeps her calls. Letters keep her copy of a call like the others.
 //!
-//! Her app shows a call that comes to it, but leaves it with the nodes, which go on seeking a desk until she has taken it.
+//! She says in the call that she is abroad. From then on she writes each change to every other dispatcher, and each app
+//! that has the call writes every change to her. A letter is a [`Row`], and is answered as one between gateways is.
+//! No gateway there can move a call on, so she leaves each word with the nodes, which seek a desk until it is marked.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Kind};
-use harbor_calls::{Marks, Name};
+use harbor_calls::{Call, Extent, Initials, Name, Row, Word, initials};
 use harbor_region::Desk;
 
 use super::Client;
-use super::table::name_of;
-use crate::wire::ToDispatcher;
-use crate::{CallId, Error, Mark, Storage};
+use super::table::{Cause, Kept};
+use crate::wire::{Remark, ToDispatcher};
+use crate::{Error, Mark, Storage};
+
+/// Its words, marks and replies.
+fn content_of(call: &Call) -> Call {
+    Call { words: call.words.clone(), replies: call.replies.clone(), ..Call::default() }
+}
+
+fn has_words(call: &Call) -> bool {
+    call.words.values().any(|word| !word.sealed.is_empty())
+}
+
+fn is_out(crossings: u8) -> bool {
+    crossings % 2 == 1
+}
 
 impl<S: Storage> Client<S> {
     fn other_dispatchers(&self) -> impl Iterator<Item = &Desk> {
@@ -22,31 +39,116 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn leaves_with_nodes(&self, call: Name, word: Name) -> Result<bool, Error> {
-        let is_new = |word: &harbor_calls::Word| self.mark_of(&word.marks()) == Mark::New;
+        let is_new = |word: &Word| self.mark_of(&word.marks()) == Mark::New;
         Ok(self.is_abroad() && self.kept(call)?.call.words.get(&word).is_none_or(is_new))
     }
 
-    pub(super) fn send_marks_home(&mut self, now: Instant, word: CallId, marks: &Marks) {
-        for desk in Vec::from_iter(self.other_dispatchers().filter(|_| self.is_abroad()).cloned()) {
-            self.write_to_dispatcher(now, &desk, Kind::Emergency, &ToDispatcher::Marks(word, marks.clone()));
+    fn has_neighbours(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.region.treaties.is_some())
+    }
+
+    /// How often each dispatcher has taken this call across the border.
+    fn crossings(&self, call: &Call) -> BTreeMap<Initials, u8> {
+        let mut crossings = BTreeMap::new();
+        for sealed in call.replies.iter().filter(|_| self.has_neighbours()) {
+            if let Some(Remark::Crossed { by, times }) = self.open_remark(sealed) {
+                crossings.insert(by, crossings.get(&by).map_or(times, |&known: &u8| known.max(times)));
+            }
+        }
+        crossings
+    }
+
+    /// Says in a call which side of the border this dispatcher is on, if it has that wrong.
+    pub(super) fn note_crossing(&self, kept: &mut Kept) {
+        let (by, Some(plan)) = (self.initials(), self.plan.as_deref()) else { return };
+        let times = self.crossings(&kept.call).get(&by).copied().unwrap_or(0);
+        if self.is_abroad() != is_out(times) && (is_out(times) || kept.call.is_open(plan)) {
+            self.add_remark(kept, &Remark::Crossed { by, times: times.saturating_add(1) });
         }
     }
 
-    /// Tells one who has written of a word's marks any that she lacks.
-    pub(super) fn answer_marks(
+    /// For the calls that she had before this attachment. What she did on the road, no gateway of her county has heard.
+    pub(super) fn review_crossings(&mut self, now: Instant) -> Result<(), Error> {
+        if !self.is_dispatcher() || !self.has_neighbours() {
+            return Ok(());
+        }
+        let unsaved = self.letters()?.into_iter().filter(|(_, letter)| self.is_abroad() && !letter.is_saved);
+        let untold = BTreeSet::from_iter(unsaved.map(|(_, letter)| letter.envelope.to));
+        for before in self.live_calls()? {
+            let mut kept = before.clone();
+            self.note_crossing(&mut kept);
+            let is_untold = self.shown_word(kept.name)?.is_some_and(|word| untold.contains(&word.mailbox));
+            self.write_news(now, &kept, &if is_untold { Call::default() } else { before.call.clone() });
+            if kept != before {
+                self.tell_gateway_of(&kept);
+                self.put_kept(&kept);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes what a call has beyond `known` to those whom no gateway tells.
+    pub(super) fn write_news(&mut self, now: Instant, Kept { name, call, .. }: &Kept, known: &Call) {
+        let mut news = content_of(&call.beyond(known));
+        if news.is_empty() || !has_words(call) {
+            return;
+        }
+        if self.is_abroad() {
+            // Nodes bring a word to one desk at a time. Its first mark ends that, so it goes along with its marks.
+            news.words.retain(|_, word| !word.statements.is_empty());
+            news.words.iter_mut().for_each(|(name, word)| word.sealed = call.words[name].sealed.clone());
+        }
+        let crossings = self.crossings(call);
+        let is_untold = |desk: &&Desk| {
+            self.is_abroad() || crossings.get(&initials(&desk.key)).copied().is_some_and(is_out)
+        };
+        for desk in Vec::from_iter(self.other_dispatchers().filter(is_untold).cloned()) {
+            self.write_part(
+                now,
+                &desk,
+                (*name, call),
+                news.clone(),
+                Extent::Change(content_of(call).digest()),
+            );
+        }
+    }
+
+    fn write_part(
         &mut self,
         now: Instant,
-        desk: &Desk,
-        word: CallId,
-        hers: &Marks,
-    ) -> Result<(), Error> {
-        if let Some(shown) = self.shown_word(name_of(word))?.filter(|it| !hers.covers(&it.told.marks)) {
-            self.write_to_dispatcher(
-                now,
-                desk,
-                Kind::Emergency,
-                &ToDispatcher::Marks(word, shown.told.marks),
-            );
+        to: &Desk,
+        (name, whole): (Name, &Call),
+        mut part: Call,
+        extent: Extent,
+    ) {
+        let Some(plan) = self.plan.clone() else { return };
+        if has_words(&part) {
+            part.shown_at = whole.shown_at.clone();
+        }
+        let kind = if part.words.is_empty() { Kind::Normal } else { Kind::Emergency };
+        let row = Row { part: part.abbreviated(&plan), extent };
+        self.write_to_dispatcher(now, to, kind, &ToDispatcher::Part(name, row));
+    }
+
+    pub(super) fn hear_part(&mut self, now: Instant, from: &Desk, name: Name, row: Row) -> Result<(), Error> {
+        let (Row { part: theirs, extent }, Some(plan)) = (row, self.plan.clone()) else { return Ok(()) };
+        let mut part = theirs.clone();
+        // Every desk has had this letter, and no gateway knows of the others.
+        if has_words(&part) && !self.is_abroad() && !has_words(&self.kept(self.call_for(name, None)?)?.call) {
+            part.join(&self.tried_everywhere());
+        }
+        self.hear_of_call(now, name, part, None, Cause::Letter)?;
+        let Kept { name, call, .. } = self.kept(self.call_for(name, None)?)?;
+        let ours = content_of(&call);
+        match extent {
+            Extent::Change(digest) if has_words(&ours) && digest != ours.digest() => {
+                self.write_part(now, from, (name, &call), ours, Extent::Whole)
+            }
+            Extent::Whole => {
+                let rest = ours.abbreviated(&plan).beyond(&theirs);
+                (!rest.is_empty()).then(|| self.write_part(now, from, (name, &call), rest, Extent::Rest));
+            }
+            Extent::Change(_) | Extent::Rest => {}
         }
         Ok(())
     }

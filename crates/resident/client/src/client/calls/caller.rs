@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{Submit, ToNode};
-use harbor_bundle::{BundleId, Class, Instant};
+use harbor_bundle::{BundleId, Call, Class, Instant, MOST_DISPATCHERS, Mailbox};
 
 use super::overdue::expiry_of;
 use super::{Client, earlier_by};
@@ -204,18 +204,56 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {
         if let Some(sealed) = call.unanswered() {
-            let (envelope, age) = (sealed.envelope.clone(), self.age_of_call(now, call, sealed));
-            let again = call.state.is_some();
-            self.forget_release(envelope.id());
-            self.tell_node(ToNode::Submit(Submit {
-                request: None,
-                envelope,
-                age,
-                again,
-                seen_at: None,
-                train: None,
-            }));
+            self.submit_sealing(now, call, sealed, call.state.is_some());
+            if self.is_abroad() {
+                self.ask_outlook(self.card().home);
+            }
         }
+    }
+
+    fn submit_sealing(&mut self, now: Instant, call: &OwnCall, sealed: &SealedCall, again: bool) {
+        let (envelope, age) = (sealed.envelope.clone(), self.age_of_call(now, call, sealed));
+        self.forget_release(envelope.id());
+        self.tell_node(ToNode::Submit(Submit {
+            request: None,
+            envelope,
+            age,
+            again,
+            seen_at: None,
+            train: None,
+        }));
+    }
+
+    /// For a caller abroad whose gateway has no path to her county. Only its nodes know the desks, so she herself sends a
+    /// copy to each further dispatcher, who may have fled too. Copies count as repeats, and leave her allowance to new words.
+    pub(in crate::client) fn call_every_dispatcher(&mut self, now: Instant) {
+        let desks = Vec::from_iter(self.desks().iter().take(MOST_DISPATCHERS).map(Mailbox::of));
+        let mut copied = std::mem::take(&mut self.link.copied_calls);
+        let due = self
+            .calls
+            .own
+            .values()
+            .filter(|call| call.on_its_way().is_some_and(|it| copied.insert(it.envelope.id())));
+        let due = Vec::from_iter(due.map(|call| call.draft.id));
+        self.link.copied_calls = copied;
+        self.edit_calls(
+            |call| due.contains(&call.draft.id),
+            |client, call| {
+                let Some(first) = call.on_its_way().cloned() else { return };
+                let Some(mut moved) = Call::of(&first.envelope) else { return };
+                (0..desks.len()).for_each(|place| moved.note_tried(place));
+                for &to in &desks {
+                    if to == first.envelope.to || to == client.card().mailbox() {
+                        continue;
+                    }
+                    let copy = SealedCall { envelope: moved.readdress(&first.envelope, to), ..first.clone() };
+                    client.submit_sealing(now, call, &copy, true);
+                    if call.pursuit.earlier.iter().all(|it| it.envelope != copy.envelope) {
+                        call.pursuit.earlier.push(copy);
+                    }
+                }
+            },
+        );
     }
 
     pub(super) fn resubmit_calls(&mut self, now: Instant) {

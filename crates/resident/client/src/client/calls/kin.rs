@@ -40,7 +40,7 @@ impl<S: Storage> Client<S> {
         let ours = self.kept(of)?.call;
         let has_twins = !self.twins(&ours, &theirs).is_empty() || !self.twins(&theirs, &ours).is_empty();
         if has_twins || self.is_one_story(now, [&ours, &theirs]) {
-            self.hear_of_call(now, name, theirs, Some(of))?;
+            self.hear_of_call(now, name, theirs, Some(of), Cause::Gateway)?;
         }
         Ok(())
     }
@@ -118,6 +118,7 @@ impl<S: Storage> Client<S> {
         their_name: Name,
         theirs: Call,
         kin: Option<Name>,
+        cause: Cause,
     ) -> Result<(), Error> {
         let Some(plan) = self.plan.clone() else { return Ok(()) };
         let name = self.own_name_for(their_name, &theirs, kin)?;
@@ -136,7 +137,7 @@ impl<S: Storage> Client<S> {
                 is_merged |= !part.join(&apart.call).is_empty();
             }
         }
-        self.join(now, name, &part, Cause::Gateway)?;
+        self.join(now, name, &part, cause)?;
         // Such a word has a letter if it was taken, and nothing leads from it to the other taken words.
         let is_letter =
             |mut it: &[u8]| matches!(CallHeader::take_letter(&mut it), Some(CallHeader::ToDispatcher(_)));

@@ -45,7 +45,6 @@ impl<S: Storage> Client<S> {
         change(&mut shown.told.marks, self.initials(), self.version_at(now));
         self.join(now, call, &self.signed(name_of(word), shown.told.marks.clone()), Cause::Deed)?;
         self.send_marks_to_caller(now, &shown);
-        self.send_marks_home(now, word, &shown.told.marks);
         Ok(())
     }
 

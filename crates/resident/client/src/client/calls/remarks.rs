@@ -43,7 +43,9 @@ impl<S: Storage> Client<S> {
     /// Adds it to the call that has this word.
     pub(super) fn remark(&mut self, now: Instant, word: CallId, remark: &Remark) -> Result<(), Error> {
         let mut kept = Kept { changed: now, ..self.kept(self.call_for(name_of(word), None)?)? };
+        let before = kept.call.clone();
         self.add_remark(&mut kept, remark);
+        self.write_news(now, &kept, &before);
         self.tell_gateway_of(&kept);
         self.put_kept(&kept);
         Ok(())
@@ -69,7 +71,7 @@ impl<S: Storage> Client<S> {
                     }
                     kept.read.insert(print);
                 }
-                Remark::Late => _ = kept.read.insert(print),
+                Remark::Late | Remark::Crossed { .. } => _ = kept.read.insert(print),
                 Remark::Said(_) | Remark::Retold { .. } | Remark::Unsaid(_) | Remark::Expired(_) => {
                     has_replies = true
                 }

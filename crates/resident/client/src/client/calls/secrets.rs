@@ -61,11 +61,14 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// A letter that is too long for its kind goes as the first that it fits.
     pub(super) fn write_to_dispatcher(&mut self, now: Instant, desk: &Desk, kind: Kind, word: &ToDispatcher) {
         let Some(pair) = pair_secret(&self.identity, &ResidentKey(desk.key)) else { return };
         let header = CallHeader::ToDispatcher(self.card().mailbox().hint).encode();
         let sealed = key_between(&pair, &self.card().key.0).seal_loose(&header, 0, &wire::encode(word));
         self.stats.spend(Purpose::Dispatch, sealed.len());
+        let fits = |kind: &Kind| sealed.len() <= kind.largest_sealed_bytes();
+        let kind = [kind, Kind::Normal].into_iter().find(fits).unwrap_or(Kind::Bulk);
         let envelope = Envelope { to: Mailbox::of(desk), kind, lifetime: Lifetime::DEFAULT, sealed };
         self.send_letter(now, envelope, &pair, None);
     }
@@ -90,10 +93,7 @@ impl<S: Storage> Client<S> {
             self.open_from_dispatcher(&arrived.delivery.envelope.sealed).ok_or(Discard::Unopened)?;
         match word {
             ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
-            ToDispatcher::Marks(id, ref marks) => {
-                self.receive_earlier_letter(arrived, &desk, word.clone())?;
-                self.answer_marks(arrived.now, &desk, id, marks)?;
-            }
+            ToDispatcher::Part(name, row) => self.hear_part(arrived.now, &desk, name, row)?,
             earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
         }
         // A gateway of 0.4.0 sent what a dispatcher had left for herself.

@@ -51,6 +51,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn resume_syncing(&mut self, now: Instant) -> Result<(), Error> {
         self.calls.sync.is_said_hidden = false;
         self.compare_with_gateway(now)?;
+        self.review_crossings(now)?;
         if self.calls.sync.attended.is_some_and(|last| now - last < SIGN_LIFE) {
             self.tell_gateway(FromDesk::Attended);
         }
@@ -89,7 +90,7 @@ impl<S: Storage> Client<S> {
     pub(in crate::client) fn handle_to_desk(&mut self, now: Instant, word: ToDesk) -> Result<(), Error> {
         match word {
             _ if !self.is_dispatcher() => {}
-            ToDesk::Join(name, theirs) => self.hear_of_call(now, name, theirs, None)?,
+            ToDesk::Join(name, theirs) => self.hear_of_call(now, name, theirs, None, Cause::Gateway)?,
             ToDesk::Kin { of, name, call } => self.hear_of_kin(now, of, name, *call)?,
             ToDesk::Wants(names) => {
                 for name in BTreeSet::from_iter(names) {

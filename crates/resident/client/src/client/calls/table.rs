@@ -59,7 +59,7 @@ pub(super) enum Cause {
     Gateway,
     /// This dispatcher, or her app.
     Deed,
-    /// Another dispatcher, before the upgrade.
+    /// Another dispatcher, across a border or before the upgrade.
     Letter,
     /// A node has handed over this word, and counts its age from then. Its answer is of this kind.
     Delivery(Name, Instant, Kind),
@@ -88,9 +88,12 @@ impl<S: Storage> Client<S> {
             self.put_word(word, name, known.and_then(|known| known.shown));
         }
         let gateways = if cause == Cause::Gateway { kept.call.clone() } else { before.call.clone() };
+        let from_letter = (cause == Cause::Letter).then(|| kept.call.clone());
         self.even_out_twins(&mut kept.call);
         let forgetful = self.show(now, &mut kept, cause)?;
         self.vouch_for_revoked(&mut kept.call);
+        self.note_crossing(&mut kept);
+        self.write_news(now, &kept, from_letter.as_ref().unwrap_or(&before.call));
         if is_back || kept.call != gateways {
             self.tell_gateway_of(&kept);
         }

@@ -70,7 +70,7 @@ impl<S: Storage> Client<S> {
                 Remark::Retold { reply, sent_as } => add(sent_as, reply, true),
                 Remark::Unsaid(nonce) => fates.push((nonce, Fate::Cancelled, print)),
                 Remark::Expired(nonce) => fates.push((nonce, Fate::Expired, print)),
-                Remark::Holds { .. } | Remark::Late => {}
+                Remark::Holds { .. } | Remark::Late | Remark::Crossed { .. } => {}
             }
         }
         let mut entries = Vec::from_iter(entries.into_values());

@@ -1,0 +1,125 @@
+//! Bay's dispatchers, of whom some have fled to Moor.
+
+use harbor_engine::api::{Command, Content, Label, Mark, Message, Stage};
+use harbor_region::{Desk, NodeId};
+
+use crate::coast::{BAY, Coast, MOOR};
+
+/// Bay's first dispatcher.
+const BEA: usize = BAY;
+const WORDS: &str = "No breath";
+
+impl Coast {
+    /// Lists another dispatcher of Bay, who has no gateway yet.
+    fn appoint(&mut self, name: &str, others: &[usize]) -> usize {
+        let who = self.settle(BAY);
+        let key = hex::FromHex::from_hex(self.status(who).me.unwrap().key).unwrap();
+        self.sign(BAY, |plan| plan.region.desks.push(Desk { name: name.into(), key, home: NodeId(0) }));
+        others.iter().chain([&who]).for_each(|&who| self.hand_plan(who, BAY));
+        who
+    }
+
+    /// Bea has Ana's call, and Bob has no gateway. Returns Ana and Bob.
+    fn with_call(beas: usize, anas: usize) -> (Self, usize, usize) {
+        let (mut coast, ana) = Self::joined();
+        let bob = coast.appoint("Bob", &[BEA, ana]);
+        coast.go(BEA, Some(beas));
+        coast.go(ana, Some(anas));
+        coast.call(ana, WORDS);
+        coast.run_s(30);
+        assert_eq!(coast.texts(BEA, ""), [WORDS]);
+        (coast, ana, bob)
+    }
+
+    fn mark(&mut self, who: usize, mark: Mark) {
+        let messages = vec![self.lines(who, "")[0].id];
+        self.ask::<()>(who, "", Command::MarkCalls { messages, mark, take_over: false, seen: None });
+        self.run_s(5);
+    }
+
+    fn reply(&mut self, who: usize, words: &str) {
+        let contact = self.lines(who, "").remove(0).contact;
+        let content = Content::Text(words.into());
+        self.ask::<Message>(who, "", Command::Send { contact, label: Label::random(), content });
+        self.run_s(5);
+    }
+
+    fn stage(&mut self, who: usize) -> Option<Stage> {
+        let lines = self.lines(who, "");
+        lines.into_iter().find(|it| it.text.as_deref() == Some(WORDS)).map(|it| it.call.unwrap().stage)
+    }
+
+    fn has(&mut self, who: usize, words: &str) -> bool {
+        self.texts(who, "").iter().any(|it| it == words)
+    }
+}
+
+#[test]
+fn a_call_that_is_put_back_abroad_reaches_a_colleague_with_its_replies() {
+    for anas in [MOOR, BAY] {
+        let (mut coast, _, bob) = Coast::with_call(MOOR, anas);
+        coast.mark(BEA, Mark::Taken);
+        coast.reply(BEA, "A boat is coming");
+        coast.mark(BEA, Mark::New);
+        coast.go(BEA, None);
+        coast.go(bob, Some(BAY));
+        assert_eq!(coast.stage(bob), Some(Stage::Shown));
+        assert!(coast.has(bob, "A boat is coming"));
+    }
+}
+
+#[test]
+fn a_holder_abroad_gets_later_words_wherever_she_took_the_call() {
+    for beas in [MOOR, BAY] {
+        let (mut coast, ana, bob) = Coast::with_call(beas, BAY);
+        coast.mark(BEA, Mark::Taken);
+        coast.go(BEA, Some(MOOR));
+        coast.go(bob, Some(BAY));
+        coast.write_in_thread(ana, "", Label::random(), "On the roof");
+        coast.run_s(10);
+        assert!(coast.has(BEA, "On the roof"));
+    }
+}
+
+#[test]
+fn a_dispatcher_abroad_hears_what_a_colleague_does_with_a_call_that_she_shows() {
+    for anas in [MOOR, BAY] {
+        let (mut coast, _, bob) = Coast::with_call(MOOR, anas);
+        coast.go(bob, Some(BAY));
+        coast.run_s(60);
+        coast.mark(bob, Mark::Taken);
+        assert_eq!(coast.stage(BEA), Some(Stage::Taken));
+        coast.reply(bob, "A boat is coming");
+        coast.mark(bob, Mark::Closed);
+        assert_eq!(coast.stage(BEA), Some(Stage::Closed));
+        assert!(coast.has(BEA, "A boat is coming"));
+    }
+}
+
+#[test]
+fn what_a_dispatcher_does_on_her_way_abroad_reaches_her_colleague() {
+    for (mark, stage) in [(Mark::Taken, Stage::Taken), (Mark::Closed, Stage::Closed)] {
+        let (mut coast, _, bob) = Coast::with_call(BAY, BAY);
+        coast.go(bob, Some(BAY));
+        coast.go(BEA, None);
+        coast.mark(BEA, mark);
+        coast.go(BEA, Some(MOOR));
+        assert_eq!(coast.stage(bob), Some(stage));
+    }
+}
+
+#[test]
+fn every_dispatcher_at_a_hosts_shelter_gets_a_call_while_their_county_is_dark() {
+    let (mut coast, ana) = Coast::new();
+    let bob = coast.appoint("Bob", &[BEA, ana]);
+    let cai = coast.appoint("Cai", &[BEA, ana, bob]);
+    coast.go(BEA, None);
+    [bob, ana].into_iter().for_each(|who| coast.go(who, Some(MOOR)));
+    coast.call(ana, WORDS);
+    coast.run_s(2);
+    assert_eq!(coast.stage(bob), Some(Stage::Shown));
+    coast.go(ana, None);
+    coast.go(cai, Some(MOOR));
+    coast.mark(bob, Mark::Taken);
+    assert_eq!(coast.stage(cai), Some(Stage::Taken));
+}
