@@ -1,19 +1,30 @@
-# A restored desk loses a caller's name
+# A restored desk lost a caller's name
 
 Found by a tester, which is a model.
 
-**How it showed.** It shows "Unknown", while a colleague has the name.
+**How it showed.** It showed "Unknown", while a colleague had the name.
 
-**Cause.** An enrolled caller leaves her name out, and only she is asked for it.
+**Cause.** An enrolled caller leaves her name out, and only she was asked for it.
 
-**Fix.** None yet.
+**Fix.** The first desk that knows the name adds it to the call, as a sealed remark. Gateways can tell such a remark by its prefix. They leave it out of the digest that they compare by radio, and send it by radio only to a desk that has yet to show the call.
 
-**Test.** `checks/bugs/calls/restored_desk_loses_callers_name.py`, which is expected to fail.
+**Tests.** The script, and `a_restored_desk_has_the_name_of_a_caller_who_is_off` in the engine's `calls`.
 
-**What failed.** Each attempt took fault trial 51007570 past the 16 hours that its test allows. Without them it took 15.0 to 15.8 hours on the same builds. Why a few bytes cost hours there was not traced.
+**Cost.** About 30 bytes and the name, for each move by radio.
 
-| attempt | the scripts | the trial, in hours |
-| --- | --- | --- |
-| The name in every call | This and `successor_gets_call_without_name` pass | 16.2 to 17.9 |
-| That, and 17 bytes saved on each late call | Not run | 17.8 |
-| A desk asks in a remark, and any dispatcher who has the name adds it | Only this one passes | 18.7 |
+**What failed.** Fault trial 51007570 must settle in 16 hours. Eight untaken calls there are shared among six gateways, across a relay with 1% duty that is busy for the whole time. One call's word crossed it about 20 times. So a row now has no content if the other gateway's last digest is ours, and no word if that gateway's desk has shown it.
+
+| attempt | the trial, in hours |
+| --- | --- |
+| No names, on several builds | 14.6 to 15.8 |
+| The name in every call | 16.2 to 17.9 |
+| A desk asks in a remark, and any dispatcher who has the name adds it | 18.7 |
+| No names, and no content for a gateway with our digest | 13.7 |
+| That, and the name as an ordinary remark | 17.0 |
+| The name only for desks that lack the call, and no word for those that have it | 17.0 |
+| That, and [a way of their own for moves](moved_call_waits_for_duty.md) | 13.8, and 17.1 on a later main, which fails the test |
+| That, and [repeats after a relay's loss](dead_relay_blocks_later_calls.md) | 17.8 |
+
+Each is one run. Small changes move the trial by hours in either direction, so these figures don't show that the present design has a margin.
+
+At first the remark overruled the name that a desk knew, so a restored desk spread an old one. A tester, which is a model, found that, and `restored_desk_spreads_old_name` shows it.

@@ -1,11 +1,11 @@
-# A successor gets a call without its name
+# A successor got a call without its name
 
 Found by a tester, which is a model.
 
-**How it showed.** It stays "Unknown" with the caller's app open.
+**How it showed.** It stayed "Unknown" with the caller's app open.
 
-**Cause.** She answers the desk's question under a newer key for calls than the call's.
+**Cause.** She answered the desk's question under a newer key for calls than the call's.
 
-**Fix.** None yet. See [restored_desk_loses_callers_name](restored_desk_loses_callers_name.md).
+**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app also seals the word again under the present key, which leads to her new enrolment.
 
-**Test.** `checks/bugs/calls/successor_gets_call_without_name.py`, which is expected to fail.
+**Tests.** The script, and `a_successor_has_the_name_that_went_ahead_of_a_call` in the engine's `calls`.

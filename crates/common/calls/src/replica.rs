@@ -161,10 +161,11 @@ impl Replica {
     /// Call it when there is no longer a way to this gateway.
     pub fn note_loss(&mut self, peer: NodeId) {
         if self.informants.remove(&peer) && self.own_stop().is_some() {
-            // Of a call that is only its first word, they can have missed only where it has been.
+            // Of a call that is only its first word, they can have missed only where it has been. A lone remark is its
+            // caller's name, as a reply comes with its author's.
             let is_bare = self.call.words.len() == 1
                 && self.call.is_unmarked()
-                && self.call.replies.len() == self.call.signs().count();
+                && self.call.replies.len() <= self.call.signs().count() + 1;
             let stops = self.call.stops.keys().filter(|_| is_bare).map(|&stop| (stop, 0)).collect();
             let part = Call { stops, ..Call::default() };
             self.peers().into_iter().for_each(|peer| self.owe(peer, Owed::Change, &part));

@@ -197,6 +197,11 @@ pub enum CallEvent {
         caller: u64,
         name: String,
     },
+    /// Later events give this in place of the key of one whom the plan no longer lists.
+    FormerDispatcher {
+        desk: ResidentKey,
+        name: String,
+    },
     /// The plan has come that has its gateway.
     Placed {
         call: CallId,

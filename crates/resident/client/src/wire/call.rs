@@ -169,6 +169,16 @@ pub enum Remark {
         by: Initials,
         times: u8,
     },
+    /// The name that went ahead of this word.
+    Caller {
+        word: CallId,
+        name: String,
+    },
+    /// Of one who has closed or answered the call, for when the plan no longer lists her.
+    Dispatcher {
+        by: Initials,
+        name: String,
+    },
 }
 
 /// Replies sort in the order in which they were written.

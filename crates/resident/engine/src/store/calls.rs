@@ -68,11 +68,17 @@ impl Store {
 
             CallEvent::Shown(shown) => self.put_shown_call(shown, revisions),
             CallEvent::Named { caller, name } => {
-                revisions.take();
                 let sql = "UPDATE message SET call = json_set(call, '$.name', ?) WHERE contact = ? AND call_id IS NOT NULL
                     AND call ->> 'name' IS NULL";
                 self.run(sql, (one_line(name), hex::encode(party::caller(*caller).0)))?;
+                if self.db.changes() == 0 {
+                    return Ok(());
+                }
+                revisions.take();
                 self.name_caller(&party::caller(*caller), name)
+            }
+            CallEvent::FormerDispatcher { desk, name } => {
+                self.run("REPLACE INTO memo VALUES (?, ?)", (memo_of_former(desk), one_line(name)))
             }
             CallEvent::MayBeElsewhere { call } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
@@ -351,14 +357,9 @@ impl Store {
     }
 
     pub(super) fn dispatcher(&self, key: &ResidentKey) -> Option<String> {
-        self.plan
-            .borrow()
-            .as_ref()?
-            .region
-            .desks
-            .iter()
-            .find(|desk| desk.key == key.0)
-            .map(|desk| desk.name.clone())
+        let plan = self.plan.borrow().clone()?;
+        let listed = plan.region.desks.iter().find(|desk| desk.key == key.0).map(|desk| desk.name.clone());
+        listed.or_else(|| self.value("SELECT text FROM memo WHERE key = ?", [memo_of_former(key)]).ok()?)
     }
 
     /// A call says only which desk shows it, so one with several dispatchers goes by its gateway.
@@ -394,6 +395,11 @@ impl From<Mark> for Stage {
             Mark::Closed => Self::Closed,
         }
     }
+}
+
+/// The memo with the name of a dispatcher who has left. Its number is the format's version.
+fn memo_of_former(desk: &ResidentKey) -> String {
+    format!("former dispatcher.1 {}", hex::encode(&desk.0[..4]))
 }
 
 /// A caller chose it, and it stands in a row and a title.

@@ -217,7 +217,6 @@ fn known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put
 }
 
 #[test]
-#[should_panic(expected = "a desk gets a call that had ended")]
-fn known_issue_a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong() {
+fn a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong() {
     assert_eq!(calls_after_two_closes(3600), [1, 1], "a desk gets a call that had ended");
 }

@@ -109,8 +109,7 @@ fn a_call_is_opened_again_whole_and_stays_at_its_desk() {
 }
 
 #[test]
-#[should_panic(expected = "it names nobody")]
-fn known_issue_the_log_names_a_dispatcher_who_left_before_the_call_came() {
+fn the_log_names_a_dispatcher_who_left_before_the_call_came() {
     let (mut county, [maria, dev, _, ana]) = County::staffed();
     county.stop(dev);
     county.call(ana, "help");
@@ -121,4 +120,44 @@ fn known_issue_the_log_names_a_dispatcher_who_left_before_the_call_came() {
     county.start(dev);
     county.run_s(5);
     assert_eq!(county.standing(dev, "help").unwrap().1, "Maria", "it names nobody");
+}
+
+#[test]
+fn a_restored_desk_has_the_name_of_a_caller_who_is_off() {
+    let (mut county, [maria, ..]) = County::staffed();
+    let (backup, ben) = (county.back_up(maria), county.settle("Ben", HALL));
+    enrol(&mut county, ben);
+    county.call(ben, "help");
+    county.stop(ben);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.shown(maria, "help").unwrap().name, "Ben");
+}
+
+fn enrol(county: &mut County, who: usize) {
+    county.start(who);
+    county.order(who, harbor_engine::api::Command::ShareName { is_shared: true });
+    county.run_s(5);
+}
+
+/// Either Maria has shown it and its caller is off, or no desk that knew the name has ever had it.
+#[test]
+fn a_successor_has_the_name_that_went_ahead_of_a_call() {
+    for was_shown in [true, false] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        enrol(&mut county, ana);
+        [dev, pat].into_iter().chain((!was_shown).then_some(maria)).for_each(|who| county.stop(who));
+        county.call(ana, "help");
+        [ana, maria].into_iter().for_each(|who| county.stop(who));
+        let tom = county.settle("Tom", HALL);
+        county.list(tom);
+        county.revoke(maria);
+        county.start(tom);
+        county.run_s(120);
+        (!was_shown).then(|| county.start(ana));
+        county.run_s(30);
+        let shown = county.shown(tom, "help").unwrap();
+        assert_eq!((&*shown.name, shown.call.unwrap().name.as_deref()), ("Ana", Some("Ana")), "{was_shown}");
+    }
 }

@@ -88,7 +88,7 @@ impl<S: Storage> Client<S> {
         self.join(now, name, &part, Cause::Delivery(word, sent, kind))?;
         // Any other is answered as it is shown.
         if let Some(shown) = shown {
-            let (_, answer) = self.identify_caller(&opened)?;
+            let (_, answer) = self.name_word(&mut self.kept(name)?.call, &opened)?;
             self.answer_call(&opened, &answer, kind, delivery.age);
             self.send_marks_to_caller(now, &shown);
         }

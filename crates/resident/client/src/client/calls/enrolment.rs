@@ -235,7 +235,8 @@ impl<S: Storage> Client<S> {
         // Nodes take an answer that they have carried before for a repeat, so it has the stamp, which a restore changes.
         let stamp_ms = enrolment.stamp_ms;
         let enrolment = Some(enrolment).filter(|_| errand != Some(Errand::Ticket));
-        let mut answer = wire::encode(&(self.note_enrolment(role, &secret, to, enrolment)?, stamp_ms as u16));
+        let mut answer =
+            wire::encode(&(self.note_enrolment(arrived.now, role, &secret, to, enrolment)?, stamp_ms as u16));
         if errand == Some(Errand::Forgot) {
             let (desk, keys) = (self.card().mailbox(), self.other_keys_of(to, role)?);
             if !keys.is_empty() {
@@ -257,6 +258,7 @@ impl<S: Storage> Client<S> {
 
     fn note_enrolment(
         &mut self,
+        now: Instant,
         role: usize,
         secret: &Secret,
         mailbox: Mailbox,
@@ -274,6 +276,7 @@ impl<S: Storage> Client<S> {
         })?;
         if was_awaited && !name.is_empty() {
             self.tell(CallEvent::Named { caller: ticket.0.number(), name: name.clone() });
+            self.name_calls_from(now, mailbox)?;
         }
         Ok(Enrolled {
             grant: (is_theirs && ticket.1).then(|| self.calls.roles[role].grant(ticket.0, mailbox.home)),
@@ -345,6 +348,7 @@ pub fn enrol<S: Storage>(
     let enrolment = Enrolment { stamp_ms, name };
     for mut desk in desks.into_iter().filter(|desk| desk.is_dispatcher()) {
         app.note_enrolled(desk.note_enrolment(
+            now,
             0,
             &alias.secret,
             app.card().mailbox(),

@@ -5,7 +5,7 @@ use harbor_calls::{Call, Initials, Marks, Name, Statement, Word, initials};
 
 use super::Client;
 use super::table::{Cause, Shown, name_of};
-use crate::wire::ToCaller;
+use crate::wire::{ToCaller, Written};
 use crate::{CallId, Error, Mark, Storage};
 
 impl<S: Storage> Client<S> {
@@ -42,10 +42,27 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         let (call, mut shown) = self.word_at_desk(word)?;
         self.attend(now);
-        change(&mut shown.told.marks, self.initials(), self.version_at(now));
-        self.join(now, call, &self.signed(name_of(word), shown.told.marks.clone()), Cause::Deed)?;
+        let unix_s = self.date_mark(now, &shown)?;
+        change(&mut shown.told.marks, self.initials(), unix_s);
+        let mut part = self.signed(name_of(word), shown.told.marks.clone());
+        let name = self.own_name().filter(|_| shown.told.marks.mark() == Mark::Closed);
+        let mut whole = self.kept(call)?.call;
+        part.replies
+            .extend(name.and_then(|it| self.seal_remark(&it)).filter(|it| whole.add_remark(it.clone())));
+        self.join(now, call, &part, Cause::Deed)?;
         self.send_marks_to_caller(now, &shown);
         Ok(())
+    }
+
+    /// Where this device and its gateway disagree, it goes by the earlier clock that is not before the word's own date.
+    fn date_mark(&self, now: Instant, shown: &Shown) -> Result<u32, Error> {
+        let (own, mut written) = (self.version_at(now), None);
+        if self.true_time(now).is_none() {
+            written = self.sealing_of(shown)?.and_then(|it| Some(self.open_call(&it).ok()?.text.written));
+        }
+        let is_possible =
+            |&unix_s: &u32| matches!(written, Some(Written::Whole(date)) if date <= unix_s.into());
+        Ok([own, self.reckoned_s(now)].into_iter().filter(is_possible).min().unwrap_or(own))
     }
 
     pub(super) fn initials(&self) -> Initials {

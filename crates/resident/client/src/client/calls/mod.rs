@@ -2,7 +2,7 @@
 //!
 //! A resident's side is in `caller`, `sealing`, `progress`, `replies` and `overdue`, and what goes ahead of a call in `enrolment`.
 //! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
-//! same as her gateway's in `syncing` and `kin`, and `showing` and `thread` turn it into events. She works a call in `marking` and `replying`, and
+//! same as her gateway's in `syncing` and `kin`, and `showing`, `names` and `thread` turn it into events. She works a call in `marking` and `replying`, and
 //! `letters` carry that to the caller. `recalling` gives a restored caller her calls back, and `abroad` is for a dispatcher in another county.
 
 mod abroad;
@@ -15,6 +15,7 @@ mod enrolment;
 mod kin;
 mod letters;
 mod marking;
+mod names;
 mod naming;
 mod overdue;
 mod progress;

@@ -8,7 +8,7 @@ use harbor_calls::{Call, DESKS_TIME};
 
 use super::Client;
 use super::retelling::Twins;
-use super::table::{Kept, name_of};
+use super::table::{Kept, Shown, name_of};
 use crate::wire::{self, Remark};
 use crate::{CallEvent, CallId, Error, Storage};
 
@@ -45,10 +45,24 @@ impl<S: Storage> Client<S> {
         let mut kept = Kept { changed: now, ..self.kept(self.call_for(name_of(word), None)?)? };
         let before = kept.call.clone();
         self.add_remark(&mut kept, remark);
+        self.own_name().inspect(|name| self.add_remark(&mut kept, name));
         self.write_news(now, &kept, &before);
         self.tell_gateway_of(&kept);
         self.put_kept(&kept);
         Ok(())
+    }
+
+    /// Tells the names of its dispatchers who have left the plan.
+    pub(super) fn read_dispatchers(&mut self, Kept { call, read, .. }: &mut Kept) {
+        for sealed in &call.replies {
+            if !read.contains(&print_of(sealed))
+                && let Some(Remark::Dispatcher { by, name }) = self.open_remark(sealed)
+                && self.dispatcher(by).is_none()
+            {
+                self.tell(CallEvent::FormerDispatcher { desk: self.any_dispatcher(by), name });
+                read.insert(print_of(sealed));
+            }
+        }
     }
 
     /// One that is about a word waits until that is shown.
@@ -59,7 +73,7 @@ impl<S: Storage> Client<S> {
         twins: &[Twins],
     ) -> Result<(), Error> {
         let unread = kept.call.replies.iter().filter(|sealed| !kept.read.contains(&print_of(sealed)));
-        let mut has_replies = false;
+        let (mut has_replies, mut names) = (false, Vec::new());
         for (remark, print) in
             Vec::from_iter(unread.filter_map(|it| Some((self.open_remark(it)?, print_of(it)))))
         {
@@ -71,13 +85,23 @@ impl<S: Storage> Client<S> {
                     }
                     kept.read.insert(print);
                 }
+                Remark::Caller { word, name } => {
+                    let Some(Shown { caller, .. }) = self.shown_word(name_of(word))? else { continue };
+                    names.push(CallEvent::Named { caller, name });
+                    kept.read.insert(print);
+                }
+                Remark::Dispatcher { .. } => {}
                 Remark::Late | Remark::Crossed { .. } => _ = kept.read.insert(print),
                 Remark::Said(_) | Remark::Retold { .. } | Remark::Unsaid(_) | Remark::Expired(_) => {
                     has_replies = true
                 }
             }
         }
-        if has_replies { self.show_replies(now, kept, twins, &[]) } else { Ok(()) }
+        if has_replies {
+            self.show_replies(now, kept, twins, &[])?;
+        }
+        names.into_iter().for_each(|named| self.tell(named));
+        Ok(())
     }
 
     /// The id under which this app has shown a word, if it has.

@@ -25,6 +25,7 @@ impl<S: Storage> Client<S> {
         cause: Cause,
     ) -> Result<Option<Mailbox>, Error> {
         self.read_earlier_letters(kept);
+        self.read_dispatchers(kept);
         let (mut shown, mut unshown) = (Vec::new(), Vec::new());
         let twins = self.twins(&kept.call, &kept.call);
         for (&name, word) in &kept.call.words {
@@ -50,7 +51,10 @@ impl<S: Storage> Client<S> {
                 kept.call.join(&self.declined(name));
             }
             self.sign_call(&mut kept.call, &opened);
-            shown.push((name, self.show_word(now, &kept.call, &opened, (age, cause), caller)?));
+            shown.push((name, self.show_word(now, &mut kept.call, &opened, (age, cause), caller)?));
+        }
+        if known > 0 && self.plan.as_deref().is_some_and(|plan| kept.call.is_open(plan)) {
+            self.name_call(&mut kept.call)?;
         }
         let (me, mut forgetful) = (self.card().key, None);
         let is_mine = kept
@@ -96,13 +100,13 @@ impl<S: Storage> Client<S> {
     fn show_word(
         &mut self,
         now: Instant,
-        call: &Call,
+        call: &mut Call,
         opened: &Opened,
         (age, cause): (Duration, Cause),
         caller: Option<u64>,
     ) -> Result<Shown, Error> {
         let (Opened { id, mailbox, secret, text, .. }, (name, answer)) =
-            (opened, self.identify_caller(opened)?);
+            (opened, self.name_word(call, opened)?);
         let is_unanswered = call.shown_at.is_empty() && !self.is_own_call(*id);
         match cause {
             Cause::Delivery(word, sent, kind) if word == name_of(*id) => {
@@ -165,7 +169,12 @@ impl<S: Storage> Client<S> {
         }
         let mark = self.mark_of(&marks);
         if (mark, &marks) != (told.mark, &told.marks) {
-            self.tell(CallEvent::Marked { call, mark, by: self.holders(&marks), unix_s: marks.unix_s() });
+            let mut by = self.holders(&marks);
+            if mark == Mark::Closed && by.is_empty() {
+                let closers = marks.holders().filter(|&by| marks.only(by).mark() == mark);
+                by.extend(closers.map(|by| self.any_dispatcher(by)));
+            }
+            self.tell(CallEvent::Marked { call, mark, by, unix_s: marks.unix_s() });
             if is_by_others && mark == Mark::New && told.mark != Mark::New {
                 self.tell(CallEvent::PutBack { call });
             }

@@ -70,7 +70,11 @@ impl<S: Storage> Client<S> {
                 Remark::Retold { reply, sent_as } => add(sent_as, reply, true),
                 Remark::Unsaid(nonce) => fates.push((nonce, Fate::Cancelled, print)),
                 Remark::Expired(nonce) => fates.push((nonce, Fate::Expired, print)),
-                Remark::Holds { .. } | Remark::Late | Remark::Crossed { .. } => {}
+                Remark::Holds { .. }
+                | Remark::Late
+                | Remark::Crossed { .. }
+                | Remark::Caller { .. }
+                | Remark::Dispatcher { .. } => {}
             }
         }
         let mut entries = Vec::from_iter(entries.into_values());
@@ -106,7 +110,7 @@ impl<S: Storage> Client<S> {
                 call,
                 pos,
                 precedes: later.map(|it| pos_of(it.nonce)).collect(),
-                by: self.dispatcher(reply.by),
+                by: Some(self.any_dispatcher(reply.by)),
                 words: wire::words_of(reply.words.clone()),
                 age: (self.reckoned(now) - Instant::ZERO)
                     .saturating_sub(Duration::from_secs(reply.unix_s.into())),

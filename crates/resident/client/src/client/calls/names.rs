@@ -1,0 +1,85 @@
+//! The names that a call keeps among its remarks, for desks that don't know its caller or its former dispatchers.
+
+use harbor_bundle::{Instant, Mailbox, ResidentKey};
+use harbor_calls::{Call, Initials};
+
+use super::Client;
+use super::desk::Opened;
+use super::table::{Cause, name_of};
+use crate::wire::{Remark, ToCaller};
+use crate::{CallId, Error, Storage};
+
+impl<S: Storage> Client<S> {
+    fn callers_names(&self, call: &Call) -> Vec<(CallId, String)> {
+        let names = call.replies.iter().filter_map(|it| match self.open_remark(it)? {
+            Remark::Caller { word, name } => Some((word, name)),
+            _ => None,
+        });
+        names.collect()
+    }
+
+    /// A word's name, unless that has yet to come, and the answer that its caller is owed. The call gains a name that only
+    /// this desk had.
+    pub(super) fn name_word(
+        &mut self,
+        call: &mut Call,
+        opened: &Opened,
+    ) -> Result<(Option<String>, ToCaller), Error> {
+        let (known, answer) = self.identify_caller(opened)?;
+        if opened.text.name.is_some() || opened.is_nameless() {
+            return Ok((known, answer));
+        }
+        let mut kept = self.callers_names(call);
+        kept.sort_by_key(|&(word, _)| word == opened.id);
+        if let Some((_, name)) = kept.pop_if(|_| known.is_none()) {
+            return Ok((Some(name), ToCaller::Shown));
+        }
+        let new = known.clone().filter(|name| !name.is_empty() && kept.iter().all(|(_, it)| it != name));
+        let remark = new.and_then(|name| self.seal_remark(&Remark::Caller { word: opened.id, name }));
+        remark.into_iter().for_each(|it| _ = call.add_remark(it));
+        Ok((known, answer))
+    }
+
+    /// For a call that was shown before its name came, or under an earlier release. Any sealing of a word may lead to it.
+    pub(super) fn name_call(&mut self, call: &mut Call) -> Result<(), Error> {
+        let sealings =
+            || call.words.iter().flat_map(|(name, word)| word.sealed.iter().map(move |it| (*name, it)));
+        let has_ticket = sealings().any(|(_, it)| it.first() == Some(&harbor_bundle::Call::TICKETED));
+        if !has_ticket || !self.callers_names(call).is_empty() {
+            return Ok(());
+        }
+        let open = |(name, sealed): (_, &bytes::Bytes)| {
+            self.open_call(sealed).ok().filter(|it| name_of(it.id) == name)
+        };
+        let words = Vec::from_iter(sealings().filter_map(open).filter(|it| !it.is_nameless()));
+        for opened in
+            words.iter().filter(|word| words.iter().any(|it| it.id == word.id && it.text.name.is_none()))
+        {
+            if let Some(name) = self.identify_caller(opened)?.0.filter(|name| !name.is_empty())
+                && let Some(remark) = self.seal_remark(&Remark::Caller { word: opened.id, name })
+            {
+                call.add_remark(remark);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A name that was awaited has come from this mailbox.
+    pub(super) fn name_calls_from(&mut self, now: Instant, mailbox: Mailbox) -> Result<(), Error> {
+        for word in self.words_from(mailbox)? {
+            self.join(now, self.call_for(name_of(word.id), None)?, &Call::default(), Cause::Letter)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn own_name(&self) -> Option<Remark> {
+        let me = self.desks().iter().find(|desk| desk.key == self.card().key.0)?;
+        Some(Remark::Dispatcher { by: self.initials(), name: me.name.clone() })
+    }
+
+    /// One whom the plan doesn't list goes by the start of her key.
+    pub(super) fn any_dispatcher(&self, by: Initials) -> ResidentKey {
+        self.dispatcher(by).unwrap_or(ResidentKey(std::array::from_fn(|at| by.get(at).copied().unwrap_or(0))))
+    }
+}
