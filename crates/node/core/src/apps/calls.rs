@@ -97,6 +97,21 @@ impl Calls {
         })
     }
 
+    /// Its caller has had an answer to this call, so gateways move it now, and no copy need wait here for a route.
+    pub fn end_stuck_copies<D: Disk>(&self, cx: &mut Context<D>, own: Key) {
+        let entry_of = |cx: &Context<D>, key, held: &Held| {
+            cx.custody.index.get(key).filter(|entry| entry.fingerprint == held.fingerprint)
+        };
+        let Some(call) = self.held.get(&own).filter(|held| entry_of(cx, own, held).is_some()) else { return };
+        for (&key, held) in self.held.iter().filter(|&(&key, held)| key != own && held.print == call.print) {
+            let copy =
+                entry_of(cx, key, held).filter(|it| it.role == Role::Transit && !is_staffed(cx, it.to));
+            if copy.is_some_and(|entry| !cx.routes.has_route(cx.now, entry.to.home)) {
+                cx.custody.discard(key);
+            }
+        }
+    }
+
     /// A copy lists dispatchers by their places in the plan, so a newcomer would pass for the one whose place she has.
     /// Each call is then sent on afresh, as after a restart.
     fn follow(&mut self, now: Instant, plan: &Plan) {
