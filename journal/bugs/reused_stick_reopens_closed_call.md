@@ -1,11 +1,13 @@
-# A stick in regular use brings a closed call back as a new one after 14 days
+# A closed call came back as new after 14 days
 
-**Found by** a tester, which is a model, on real processes. These are its notes.
+Found by a tester, which is a model.
 
-- **Class:** WRONG.
-- **Trigger:** one stick serves a cut-off place for over two weeks, and nobody deletes its files, which the manual never asks for. One trip has nothing new.
-- **Effect:** `import` takes the whole stick again by itself. A dispatcher whose app never had the call is shown it as open.
-- **Cause (read):** `import` in `crates/harbor/src/stick.rs` repeats everything when nothing is new. A file holds each bundle's age at its export and no date (`crates/carriers/file/src/format.rs`), so a 15-day-old call has its whole 72 hours ahead of it, and the gateway has forgotten the close.
-- **Repeats:** 3 of 3 on 867559bb, and the control passes. 0.5.0 shows it too. Time passes by the rig's `later_clocks`.
+**How it showed.** An old stick, or a phone that had been off, brought a closed call to a dispatcher who had never had it.
 
-**It is open,** and no fix has been tried. Its script is expected to fail.
+**Cause.** Gateways forgot a call altogether.
+
+**Fix.** They keep its *trace*, which is its marks without its words or replies, until they need the room. A desk seeks a word that is 14 days old at every desk's gateway, so it is new only until one answers.
+
+**Tests.** The script, and `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` in the engine's `calls`.
+
+**Cost.** About 150 bytes for each closed word, within the room that calls already had.

@@ -275,6 +275,14 @@ impl Call {
         self.replies.retain(|it| is_brief(it));
     }
 
+    /// Its marks alone, which settle any copy of its words that turns up. They say nothing of its caller.
+    pub fn trace(&self) -> Self {
+        let marked = self.words.iter().filter(|(_, word)| !word.statements.is_empty());
+        let words = marked
+            .map(|(&name, word)| (name, Word { statements: word.statements.clone(), ..Word::default() }));
+        Self { words: words.collect(), ..Self::default() }
+    }
+
     fn marks_of_words(&self, plan: &Plan) -> impl Iterator<Item = Mark> {
         self.words.values().filter(|word| !word.sealed.is_empty()).map(|word| word.mark(plan))
     }

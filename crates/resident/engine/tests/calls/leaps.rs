@@ -174,8 +174,7 @@ fn a_phone_out_of_a_drawer_hears_that_its_call_was_closed_and_alarms_no_desk_tha
 }
 
 #[test]
-#[should_panic(expected = "a closed call is new again")]
-fn known_issue_a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk() {
+fn a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk() {
     let (mut county, [_, pat, ana]) = with_a_phone_in_a_drawer(|county| county.run_s(15 * 86_400));
     county.start(ana);
     county.run_s(300);

@@ -14,7 +14,7 @@ use super::kin::Kin;
 use crate::context::Context;
 use crate::custody::record::CALL_V1;
 
-/// As long as a caller listens for a dispatcher's word. Only a call that needs a person outlasts it.
+/// As long as a caller listens for a dispatcher's word. After that, only the marks are kept of a call that needs no person.
 const MEMORY: Duration = Duration::from_secs(14 * 86_400);
 /// Past either, the oldest that is not open goes. If all are open, further calls rest on apps alone.
 const MOST_CALLS: usize = 16_384;
@@ -31,6 +31,8 @@ pub struct Table {
     pub kin: Kin,
     needy: BTreeSet<Name>,
     by_age: BTreeSet<(Duration, Name)>,
+    /// The same for those of which only a [trace](Call::trace) is left.
+    traces: BTreeSet<(Duration, Name)>,
     touched: BTreeSet<Name>,
     unsaved: BTreeSet<Name>,
     bytes: u64,
@@ -213,7 +215,7 @@ impl Table {
     pub fn edit<D>(&mut self, cx: &Context<D>, name: Name, edit: impl FnOnce(&mut Replica) -> Call) -> Call {
         let Some(entry) = self.entries.get_mut(&name) else { return Call::default() };
         let news = edit(&mut entry.replica);
-        if news.has_content() {
+        if !news.is_empty() && self.traces.remove(&(entry.changed, name)) || news.has_content() {
             self.by_age.remove(&(entry.changed, name));
             entry.changed = cx.custody.clock.uptime(cx.now);
             self.by_age.insert((entry.changed, name));
@@ -304,17 +306,42 @@ impl Table {
     pub fn forget_old<D: Disk>(&mut self, cx: &Context<D>) {
         let (uptime, mut after) = (cx.custody.clock.uptime(cx.now), Default::default());
         let room = (cx.custody.quota_bytes() / QUOTA_DIVISOR).min(MOST_BYTES) / 2;
+        let is_crowded = |table: &Self| table.bytes > room || table.entries.len() > MOST_CALLS / 2;
+        while is_crowded(self)
+            && let Some((_, name)) = self.traces.pop_first()
+        {
+            self.remove(name);
+        }
         while let Some(&(changed, name)) =
             self.by_age.range((std::ops::Bound::Excluded(after), std::ops::Bound::Unbounded)).next()
         {
             let (is_old, entry) = (changed + MEMORY < uptime, &self.entries[&name]);
-            if !is_old && self.bytes <= room && self.entries.len() <= MOST_CALLS / 2 {
+            if !is_old && !is_crowded(self) {
                 break;
             }
             if !entry.is_open || is_old && (entry.need.is_none() || !entry.is_member()) {
-                self.remove(name);
+                let trace =
+                    Some(entry.call().trace()).filter(|it| is_old && !entry.is_open && !it.is_empty());
+                match trace {
+                    Some(trace) => self.keep_trace(cx, (changed, name), &trace),
+                    None => _ = self.remove(name),
+                }
             }
             after = (changed, name);
+        }
+    }
+
+    /// It has no stops, so no other gateway hears of it until one of its words comes again.
+    fn keep_trace<D>(&mut self, cx: &Context<D>, (changed, name): (Duration, Name), trace: &Call) {
+        if self.entries[&name].call() != trace {
+            self.remove(name);
+            self.open(cx, name, &Call::default());
+            self.edit(cx, name, |replica| replica.adopt(trace, &BTreeSet::new()));
+        }
+        if let Some(entry) = self.entries.get_mut(&name) {
+            self.by_age.remove(&(std::mem::replace(&mut entry.changed, changed), name));
+            self.traces.insert((changed, name));
+            self.touched.remove(&name);
         }
     }
 
@@ -326,6 +353,7 @@ impl Table {
         }
         self.kin.remove(name);
         self.needy.remove(&name);
+        self.traces.remove(&(entry.changed, name));
         self.by_age.remove(&(entry.changed, name));
         self.bytes -= entry.bytes;
         self.replaced.extend(entry.key);

@@ -123,8 +123,11 @@ impl<S: Storage> Client<S> {
             part.replies.extend(self.seal_remark(&Remark::Late));
         }
         // No gateway has noted where a copy went under an earlier release, or knows where a restored caller's call is.
-        let is_sought =
-            opened.text.form == CallText::RESTORED || is_late && opened.text.form == CallText::EARLIER;
+        // One that has lain for weeks on a phone or a stick may have been closed at any desk.
+        let is_old = opened.text.age(Some(self.reckoned(now)), age) >= super::caller::MEMORY;
+        let is_sought = is_old
+            || opened.text.form == CallText::RESTORED
+            || is_late && opened.text.form == CallText::EARLIER;
         if is_sought {
             part.join(&self.tried_everywhere());
         }
