@@ -216,6 +216,18 @@ impl OwnCall {
     }
 }
 
+impl SealedCall {
+    /// An envelope rounds the usual one up.
+    pub fn lifetime(&self) -> Duration {
+        let lifetime = self.envelope.lifetime;
+        if lifetime == harbor_bundle::Lifetime::DEFAULT {
+            crate::Draft::DEFAULT_LIFETIME
+        } else {
+            lifetime.duration()
+        }
+    }
+}
+
 impl Heard {
     pub fn pos(&self) -> u64 {
         let (Self::Shown(pos) | Self::PendingUntil(pos, _) | Self::Pending(pos, _) | Self::Missing(pos)) =

@@ -182,8 +182,7 @@ fn a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk() {
 }
 
 #[test]
-#[should_panic(expected = "the call has expired")]
-fn known_issue_a_call_has_the_lifetime_that_its_region_sets() {
+fn a_call_has_the_lifetime_that_its_region_sets() {
     let [after_two, after_four] = [2, 4].map(|days| {
         let (mut county, [maria, pat, ana]) = two_desks();
         county.plan.region.lifetime_days = Some(14);

@@ -13,10 +13,8 @@ use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, Lateness, Mess
 
 /// Longer than nearly every answer takes in a storm.
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
-/// A dispatcher's word is heard for this long after the call.
+/// A dispatcher's word is heard for this long after a call of the usual lifetime.
 pub(super) const MEMORY: Duration = Duration::from_secs(14 * 86_400);
-/// However long a call has waited, nodes get half of its lifetime to carry it.
-const MOST_AGE: Duration = Duration::from_secs(Draft::DEFAULT_LIFETIME.as_secs() / 2);
 /// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten, and no other.
 const MOST_CALLS: usize = 1024;
 
@@ -25,7 +23,7 @@ pub(super) fn deadline(call: &OwnCall, now: &Readings) -> Option<Instant> {
     match call.state? {
         CallState::Saved => Some(call.since + NOBODY_YET_AFTER),
         CallState::NobodyYet => None,
-        _ => Some(sealed.at + MEMORY + call.guessed(now)),
+        _ => Some(sealed.at + (MEMORY - Draft::DEFAULT_LIFETIME) + sealed.lifetime() + call.guessed(now)),
     }
 }
 
@@ -195,11 +193,12 @@ impl<S: Storage> Client<S> {
     }
 
     /// With no time of writing, its age is all that says how long it has waited, so that has the guessed time too.
+    /// However long it has waited, nodes get half of its lifetime to carry it.
     pub(super) fn age_of_call(&self, now: Instant, call: &OwnCall, sealed: &SealedCall) -> Duration {
         let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
         (now - since)
             .saturating_sub(call.guessed(&self.readings(now)) * call.timing.is_dated.into())
-            .min(MOST_AGE)
+            .min(sealed.lifetime() / 2)
     }
 
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {

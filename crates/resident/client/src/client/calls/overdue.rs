@@ -6,10 +6,10 @@ use super::Client;
 use crate::clock::Readings;
 use crate::expiry::{Expiry, TimeLeft};
 use crate::state::{Heard, OwnCall};
-use crate::{CallEvent, CallState, Draft, Error, Lateness, Storage};
+use crate::{CallEvent, CallState, Error, Lateness, Storage};
 
 pub(super) fn expiry_of(call: &OwnCall, now: &Readings) -> Option<Expiry> {
-    Some(ending_at(call.sealed.as_ref()?.at + Draft::DEFAULT_LIFETIME, now))
+    call.sealed.as_ref().map(|it| ending_at(it.at + it.lifetime(), now))
 }
 
 fn ending_at(end: Instant, now: &Readings) -> Expiry {

@@ -102,7 +102,8 @@ impl<S: Storage> Client<S> {
                 let words_bytes = call.draft.words.packed().len();
                 client.stats.spend(Purpose::Text, words_bytes);
                 client.stats.spend(Purpose::Call, sealed.len() - words_bytes);
-                let envelope = Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed };
+                let lifetime = call.sealed.as_ref().map_or(client.call_lifetime(), |it| it.envelope.lifetime);
+                let envelope = Envelope { to, kind: Kind::Emergency, lifetime, sealed };
                 let at = call.sealed.as_ref().map_or(now, |earlier| earlier.at);
                 let sealed = SealedCall { call: id, secret: opening.secret.clone(), call_key, envelope, at };
                 // Nodes keep the earlier envelope until a desk has answered, as it may be the one that opens.
@@ -114,6 +115,12 @@ impl<S: Storage> Client<S> {
             },
         );
         Ok(())
+    }
+
+    /// A region that shortens its messages' lives to save room doesn't shorten a call's.
+    fn call_lifetime(&self) -> Lifetime {
+        let regions = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.region.lifetime());
+        Lifetime::at_least(regions.max(Draft::DEFAULT_LIFETIME))
     }
 
     /// Whoever has taken the call that these words follow, or any others that follow it, or else whoever shows it.
