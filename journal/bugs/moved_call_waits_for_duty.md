@@ -1,13 +1,15 @@
-# An untaken call waits for duty that texts have used
+# An untaken call waited for duty that texts had used
 
 Found by a tester, which is a model.
 
 **How it showed.** With 1% duty between two desks, none of six calls had gone on after 180 s, though emergency texts crossed.
 
-**Cause.** A move travels with urgent receipts, which must leave most of the reserve, and joins the emergencies only after five minutes. That was read, and is not all of it.
+**Cause.** A move travelled with urgent receipts, which must leave most of the reserve. It also waited behind any other urgent note, as only one is under way.
 
-**Fix.** None yet.
+**Fix.** Moves have a note of their own under way. After 25 s at a node it joins the emergencies, as does its acknowledgement, unless answers wait there or a new call would be late on that way.
 
-**Test.** `checks/bugs/calls/moved_call_waits_for_duty.py`, which is expected to fail.
+**Tests.** The script, and `untaken_calls_move_on_although_texts_have_used_their_duty` in `lab/faults/tests/system/calls.rs`.
 
-**What failed.** With a move and its acknowledgement joining the emergencies after 25 s, four of the six calls came in time. With every urgent note doing so while two gateways share an untaken call, one did. Each was run once, and what held up the rest was not traced.
+**What failed.** Hastening moves among the other urgent notes brought four of the six calls, and hastening every urgent note brought one. With moves hastened in the answers' batches, whatever the queues, nodes in trial 51007570 sent on 112 copies of first calls, against 34 without.
+
+**Cost.** A gateway of 0.5.0 can't read such a note.

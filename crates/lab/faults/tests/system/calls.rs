@@ -180,3 +180,17 @@ fn a_caller_hears_within_a_minute_although_emergencies_leave_no_lull() {
 fn calls_that_nobody_takes_leave_air_for_receipts() {
     harbor_faults::Trial::draw(31_000_321).play().unwrap();
 }
+
+#[test]
+fn untaken_calls_move_on_although_texts_have_used_their_duty() {
+    let mut story = Story::new([0, 0], &[], &[&[0, 1]]);
+    story.region.channels[0].duty = 0.01;
+    (story.desks, story.unattended, story.crowd) = (vec![BOB, CAI], vec![BOB], vec![0; 6]);
+    (0..30).for_each(|number| _ = story.send(10 + number, [ANN, CAI], 500));
+    for number in 0..6 {
+        let (at_s, from) = (900 + 5 * u64::from(number), ResidentId(3 + number));
+        story.at(at_s, Action::Call(Notice { id: MessageId::Number(at_s), from, text: "help".into() }));
+    }
+    let shown = shown(&story.play(6 * HOUR_S, &[]));
+    assert_eq!(shown.iter().filter(|it| matches!(it, (CAI, ..1100))).count(), 6, "{shown:?}");
+}

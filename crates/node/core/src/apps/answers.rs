@@ -3,6 +3,7 @@
 //! An answer sets out as an urgent receipt. Where emergencies leave no lull, or only their own reserve of duty, that
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
 //! node, and they share a frame. So does urgent news of a move, for want of which an emergency may wait, and much later any other urgent note.
+//! A call on its way to the next desk is far longer, so it joins them only when no emergency or answer waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use std::time::Duration;
 use harbor_bundle::{Call, Instant, Lane};
 use harbor_store::{Disk, Key};
 
+use super::calls::wait_for;
+use super::desks::is_about_move;
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Place, Role};
 use crate::whereabouts::tells_of_moves;
@@ -34,12 +37,18 @@ pub struct Answers {
     held: BTreeMap<(Instant, Key), Fingerprint>,
     /// The answers among them.
     answers: BTreeSet<(Instant, Key)>,
+    /// The same for the notes that move calls.
+    moves: BTreeMap<(Instant, Key), Fingerprint>,
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
 }
 
 impl Answers {
     pub fn deadline(&self) -> Option<Instant> {
+        self.moves.keys().next().map(|&(at, _)| at).into_iter().chain(self.next_batch()).min()
+    }
+
+    fn next_batch(&self) -> Option<Instant> {
         let allowed_at = Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(PACE * MOST_AHEAD);
         let latest = self.answers.first().map_or(allowed_at, |&(at, _)| at + LONGEST_PACING);
         self.held.first_key_value().map(|(&(at, _), _)| at.max(allowed_at.min(latest)))
@@ -69,12 +78,34 @@ impl Answers {
                 self.answers.extend((entry.role != Role::Note).then_some((overdue_at, key)));
             }
         }
-        while self.deadline().is_some_and(|at| at <= cx.now)
+        while self.next_batch().is_some_and(|at| at <= cx.now)
             && let Some((&(_, key), &fingerprint)) = self.held.first_key_value()
         {
             match waiting(cx, key, fingerprint) {
                 Some(_) => self.hasten(cx),
                 None => _ = self.pop_oldest(),
+            }
+        }
+        self.review_moves(cx);
+    }
+
+    fn review_moves<D: Disk>(&mut self, cx: &mut Context<D>) {
+        for key in std::mem::take(&mut cx.custody.watched.desk_notes) {
+            if let Some(entry) = cx.custody.index.get(key).filter(|it| it.lane == Lane::UrgentReceipt)
+                && cx.custody.bundle(cx.now, key).is_some_and(|it| is_about_move(&it.envelope.sealed))
+            {
+                self.moves.insert((cx.now + Call::ANSWER_OVERDUE, key), entry.fingerprint);
+            }
+        }
+        for ((_, key), fingerprint) in
+            Vec::from_iter(self.moves.extract_if(..=(cx.now, Key(u32::MAX)), |_, _| true))
+        {
+            let Some(entry) = waiting(cx, key, fingerprint) else { continue };
+            if self.answers.is_empty() && self.rested_at <= cx.now && !has_emergencies_ahead(cx, &entry) {
+                promote(cx, key, &entry);
+                cx.routes.withdraw(Lane::UrgentReceipt, |ticket| cx.custody.redeem(ticket).is_none());
+            } else {
+                self.moves.insert((cx.now + Call::ANSWER_OVERDUE, key), fingerprint);
             }
         }
     }
@@ -89,14 +120,23 @@ impl Answers {
         for (key, entry) in Vec::from_iter(found.take(MOST_AT_ONCE)) {
             cx.tally.count("answers_hastened");
             self.rested_at = self.rested_at.max(cx.now) + PACE;
-            cx.custody.index.update(key, |entry| entry.lane = Lane::Emergency);
-            if matches!(entry.place, Place::Leaving(_)) {
-                cx.custody.requeue(key);
-            }
+            promote(cx, key, &entry);
         }
         // A carrier would ask for a turn for them.
         cx.routes.withdraw(Lane::UrgentReceipt, |ticket| cx.custody.redeem(ticket).is_none());
     }
+}
+
+fn promote<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) {
+    cx.custody.index.update(key, |entry| entry.lane = Lane::Emergency);
+    if matches!(entry.place, Place::Leaving(_)) {
+        cx.custody.requeue(key);
+    }
+}
+
+/// Whether a new call would be late on this one's way, for the queues or the duty there.
+fn has_emergencies_ahead<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
+    wait_for(cx, entry.course.target).is_none_or(|wait| wait >= Call::UNANSWERED)
 }
 
 fn waiting<D: Disk>(cx: &Context<D>, key: Key, fingerprint: Fingerprint) -> Option<Entry> {

@@ -14,6 +14,8 @@ pub struct Watched {
     /// Desks' marks and replies.
     pub words: Vec<Key>,
     pub receipts: Vec<Key>,
+    /// Gateways' notes about calls.
+    pub desk_notes: Vec<Key>,
 }
 
 impl Watched {
@@ -22,6 +24,7 @@ impl Watched {
         self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
         self.receipts.extend(matches!(kind, Kind::Receipt | Kind::UrgentReceipt).then_some(key));
         let is_short_note = kind == Kind::Note && sealed.first() != Some(&DESK_NOTE_V1);
+        self.desk_notes.extend((kind == Kind::Note && !is_short_note).then_some(key));
         self.answers.extend((is_short_note || Call::is_answer(kind, sealed)).then_some(key));
     }
 }

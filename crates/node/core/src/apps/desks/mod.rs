@@ -29,6 +29,7 @@ use super::calls::{dispatcher, has_left_island};
 use crate::context::Context;
 use callers::Callers;
 use peers::Peers;
+pub(super) use peers::is_about_move;
 use staff::Staff;
 pub use table::Edition;
 use table::Table;

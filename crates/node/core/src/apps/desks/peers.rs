@@ -1,7 +1,7 @@
 //! Keeping a call's other gateways, and this node's mirror, in step with the table.
 //!
 //! Two that IP joins compare the calls that they share whenever they meet. Otherwise changes travel as notes, with one
-//! under way for what a person waits for and one for the rest.
+//! under way for moves, one for whatever else a person waits for, and one for the rest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -45,6 +45,8 @@ pub enum Way {
     Urgent,
     /// Among texts.
     Calm,
+    /// For untaken calls to their new keeper. It [joins the emergencies](crate::apps::answers) when it is overdue.
+    Move,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,11 +108,13 @@ struct Shared<'a, 'b, D> {
 }
 
 impl Way {
+    const QUICKEST_FIRST: [Self; 4] = [Self::Link, Self::Move, Self::Urgent, Self::Calm];
+
     /// Custody seldom loses a note, so one is repeated only as often as the scarcest radio on its way can well afford.
     pub fn pace<D>(self, cx: &mut Context<D>, target: NodeId) -> Pace {
         let least_wait = match self {
             Self::Link => return post::pace(cx, target),
-            Self::Urgent => Duration::from_secs(300),
+            Self::Move | Self::Urgent => Duration::from_secs(300),
             Self::Calm => Duration::from_secs(3600),
         };
         let journey = Journey { target, lane: Lane::UrgentReceipt, sealed_bytes: NOTE_BYTES as u32 };
@@ -165,8 +169,16 @@ fn is_urgent(name: Name, entry: &Entry, peer: NodeId, owed: &Call) -> bool {
     let keeper = call.keeper().filter(|keeper| keeper.gateway == peer);
     let is_shown = call.stops.keys().any(|stop| stop.gateway == peer && call.shown_at.contains(&stop.desk));
     let lacks_first_word = call.words.get(&name).is_none_or(|word| word.sealed.is_empty());
-    keeper.is_some_and(|keeper| entry.need.is_some() && owed.has_been_to(keeper))
-        || owed.has_content() && (is_shown || keeper.is_some() || lacks_first_word)
+    owed.has_content() && (is_shown || keeper.is_some() || lacks_first_word)
+}
+
+fn is_move(entry: &Entry, peer: NodeId, owed: &Call) -> bool {
+    entry.need.is_some_and(|(keeper, _)| keeper.gateway == peer && owed.has_been_to(keeper))
+}
+
+/// Whether a note about calls moves any, or confirms a move.
+pub fn is_about_move(sealed: &[u8]) -> bool {
+    matches!(postcard::from_bytes::<(u8, NodeId, Note)>(sealed), Ok((.., Note::Sync { way: Way::Move, .. })))
 }
 
 impl Peers {
@@ -254,7 +266,7 @@ impl Peers {
             if before == Some(Reach::None) {
                 entry.rests_until = entry.rests_until.max(cx.now + super::moving::CHECK_TIME);
             }
-            if ![Way::Urgent, Way::Calm].iter().any(|&way| self.gateways[&node].owes(way, name)) {
+            if ![Way::Move, Way::Urgent, Way::Calm].iter().any(|&way| self.gateways[&node].owes(way, name)) {
                 self.note_debt(cx, name, entry, node);
             }
             table.touch(name);
@@ -267,6 +279,7 @@ impl Peers {
             Reach::None => return,
             Reach::Link => Way::Link,
             Reach::Notes if !entry.replica.is_needed_by(node) => return,
+            Reach::Notes if gateway.owes(Way::Move, name) || is_move(entry, node, owed) => Way::Move,
             Reach::Notes if gateway.owes(Way::Urgent, name) || is_urgent(name, entry, node, owed) => {
                 Way::Urgent
             }
@@ -363,7 +376,7 @@ pub fn send<D: Disk>(cx: &mut Context<D>, node: NodeId, way: Way, note: &Note) -
             post::send(cx, node, Topic::Calls, note);
             return None;
         }
-        Way::Urgent => (
+        Way::Move | Way::Urgent => (
             Route { standing: Standing::Repair, deferral: Deferral::of(DEFERRAL), ..Route::to(node) },
             Duration::ZERO,
         ),
@@ -428,8 +441,8 @@ impl Desks {
         let heard = peers.sync(cx, peer, way).handle(cx.now, message, &Shared { cx, table, peer, way });
         for name in heard.confirmed {
             // A quicker way may have a later change.
-            let is_latest =
-                ![Way::Link, Way::Urgent].iter().any(|&it| it < way && peers.gateways[&peer].owes(it, name));
+            let mut quicker = Way::QUICKEST_FIRST.into_iter().take_while(|&it| it != way);
+            let is_latest = !quicker.any(|it| peers.gateways[&peer].owes(it, name));
             if let Some(entry) = table.get_mut(name).filter(|entry| is_latest && entry.replica.owes_anyone())
             {
                 entry.replica.confirm(peer);
