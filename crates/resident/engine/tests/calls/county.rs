@@ -393,6 +393,18 @@ impl County {
         rows.map(|row| postcard::from_bytes::<([u8; 8], _)>(&row.unwrap()).unwrap().1).collect()
     }
 
+    /// The one that has these words.
+    pub fn value_of(&self, who: usize, words: &str) -> Option<harbor_calls::Call> {
+        let sql = "SELECT call_id FROM message WHERE text = ?";
+        let id: i64 = self.apps[who].database.1.query_row(sql, [words], |row| row.get(0)).ok()?;
+        let name = harbor_calls::name_of(id.cast_unsigned());
+        self.table_of(who).into_iter().find(|call| call.words.contains_key(&name))
+    }
+
+    pub fn is_attached(&self, who: usize) -> bool {
+        self.apps[who].link.is_some()
+    }
+
     fn downgrade(&mut self, who: usize, is_by_tag: bool) {
         type Word = ([u8; 8], Option<(u64, (Mailbox, Vec<u8>), Marks)>);
         self.stop(who);

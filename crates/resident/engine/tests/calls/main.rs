@@ -18,5 +18,6 @@ mod storms;
 mod stranded;
 mod successors;
 mod upgrades;
+mod values;
 mod whole;
 mod words;

@@ -1,0 +1,193 @@
+//! Seeded shifts with replies, cancellations, marks, restores, new cards and shorter lists, checked after each step.
+//!
+//! Desks that have the same value of a call show the same of it, in whatever order its parts came. No change of the list
+//! undoes a close or a cancellation, and one who is off the list adds nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harbor_engine::api::{Base64, Command, Mark, Message, Stage, State};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::county::*;
+use crate::replies::lines;
+
+const STEPS: usize = 40;
+const AFTER_LEAVING: &str = "after leaving";
+
+struct Shift {
+    county: County,
+    rng: ChaCha8Rng,
+    dispatchers: Vec<usize>,
+    callers: [usize; 2],
+    recruits: Vec<&'static str>,
+    backup: Option<(usize, Base64)>,
+    /// Each with the name that it gave. All words differ, and so do all replies.
+    words: BTreeMap<String, Option<String>>,
+    /// Each with the latest word that its author had from that caller, and its author's name.
+    replies: BTreeMap<String, (String, &'static str)>,
+    /// Those whose cancellation a gateway has had.
+    cancelled: BTreeSet<String>,
+    /// The words that have had any mark, and those whose only mark is a close that a gateway has had, with who made it.
+    marked: BTreeSet<String>,
+    closed: BTreeMap<String, &'static str>,
+}
+
+impl Shift {
+    fn new(seed: u64) -> Self {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        let callers = [ana, county.settle("Ben", HILL)];
+        let (rng, dispatchers, recruits) =
+            (ChaCha8Rng::seed_from_u64(seed), vec![maria, dev, pat], vec!["Tom", "Uma"]);
+        let (backup, words, replies, cancelled, marked, closed) = Default::default();
+        Self {
+            county,
+            rng,
+            dispatchers,
+            callers,
+            recruits,
+            backup,
+            words,
+            replies,
+            cancelled,
+            marked,
+            closed,
+        }
+    }
+
+    fn step(&mut self, number: usize) {
+        let Self { county, rng, .. } = self;
+        let (who, caller) = (*self.dispatchers.choose(rng).unwrap(), *self.callers.choose(rng).unwrap());
+        county.open(who);
+        let (deed, gateway, name) = (rng.random_range(0..24), rng.random_range(0..3), county.apps[who].name);
+        let word = county.log(who).choose(rng).and_then(|call| call.text.clone());
+        println!("{number}: deed {deed}, {name}, {}, gateway {gateway}, {word:?}", county.apps[caller].name);
+        match (deed, word) {
+            (0..4, _) | (4..10, None) => {
+                let (words, with_name) = (format!("call {number}"), rng.random_bool(0.8));
+                county.go(caller, gateway);
+                county.call_as(caller, &words, with_name);
+                self.words.insert(words, with_name.then(|| county.apps[caller].name.into()));
+                rng.random_bool(0.5).then(|| county.stop(caller));
+            }
+            (4..7, Some(word)) => {
+                let mark = *[Mark::New, Mark::Taken, Mark::Closed, Mark::Closed].choose(rng).unwrap();
+                county.try_mark(who, &word, mark, true).unwrap();
+                let is_first = !self.marked.contains(&word);
+                // Any other mark may act on the caller's other words too.
+                for word in if mark == Mark::Closed { vec![word.clone()] } else { county.thread(who, &word) }
+                {
+                    self.closed.remove(&word);
+                    self.marked.insert(word);
+                }
+                self.closed.extend(
+                    (is_first && mark == Mark::Closed && county.is_attached(who)).then_some((word, name)),
+                );
+            }
+            (7..10, Some(word)) => {
+                let latest = lines(county, who, &word).into_iter().rfind(|line| line.call.is_some()).unwrap();
+                let words = format!("reply {number}");
+                let message = county.reply(who, &word, &words).id;
+                if rng.random_bool(0.4) {
+                    let reply = county.ask::<Message>(who, Command::Cancel { message });
+                    let is_cancelled = reply.is_ok_and(|it| it.state == State::Cancelled);
+                    self.cancelled.extend((is_cancelled && county.is_attached(who)).then(|| words.clone()));
+                }
+                self.replies.insert(words, (latest.text.unwrap(), name));
+            }
+            (10..12, _) => county.stop(who),
+            (12..17, _) => county.go(who, gateway),
+            (17, _) => match self.backup.take() {
+                Some((who, backup)) => county.restore(who, backup),
+                None => self.backup = Some((who, county.back_up(who))),
+            },
+            (18, word) if let Some(recruit) = self.recruits.pop() => {
+                let successor = county.settle(recruit, county.apps[who].home);
+                county.list(successor);
+                self.dispatchers.push(successor);
+                self.unlist(who, word);
+            }
+            (19, word) if self.dispatchers.len() > 2 => self.unlist(who, word),
+            _ => county.run_s(*[3, 20, 80].choose(rng).unwrap()),
+        }
+        self.county.run_s(2);
+    }
+
+    /// She writes once more before her app has the new plan.
+    fn unlist(&mut self, who: usize, word: Option<String>) {
+        self.county.leave(who);
+        self.county.revoke(who);
+        word.inspect(|word| _ = self.county.reply(who, word, AFTER_LEAVING));
+        self.county.start(who);
+        self.county.stop(who);
+        self.dispatchers.retain(|&it| it != who);
+    }
+
+    fn check(&mut self) {
+        for (words, name) in &self.words {
+            let (county, mut views) = (&mut self.county, BTreeMap::new());
+            for &who in &self.dispatchers {
+                let Some(value) = county.value_of(who, words).filter(|_| county.is_attached(who)) else {
+                    continue;
+                };
+                let (call, desk) = (county.shown(who, words).unwrap().call.unwrap(), county.apps[who].name);
+                assert!(call.name.is_none() || call.name == *name, "{desk} has another name for {words}");
+                if let Some(&closer) = self.closed.get(words) {
+                    assert_eq!(county.standing(who, words), by(Stage::Closed, closer), "{words} for {desk}");
+                }
+                let mut story = Vec::new();
+                for line in lines(county, who, words) {
+                    let (text, is_cancelled) =
+                        (line.text.unwrap_or_default(), line.state == State::Cancelled);
+                    assert!(
+                        text != AFTER_LEAVING && (is_cancelled || !self.cancelled.contains(&text)),
+                        "{text} for {desk}"
+                    );
+                    let reply = self.replies.get(&text);
+                    assert!(
+                        line.author.is_none() || line.author.as_deref() == reply.map(|it| it.1),
+                        "{text} for {desk}"
+                    );
+                    // One that no gateway has had is only on its author's device.
+                    let is_shared =
+                        line.state != State::Withheld && is_cancelled == self.cancelled.contains(&text);
+                    if is_shared
+                        && county.value_of(who, reply.map_or(&text, |it| &it.0)).as_ref() == Some(&value)
+                    {
+                        story.push(text);
+                    }
+                }
+                let view = (story, call.stage, call.by, call.name);
+                assert_eq!(
+                    *views.entry((value.words, value.replies)).or_insert(view.clone()),
+                    view,
+                    "{words} for {desk}"
+                );
+            }
+        }
+    }
+
+    fn check_that_all_have_the_names(&mut self) {
+        self.dispatchers.iter().chain(&self.callers).for_each(|&who| self.county.start(who));
+        self.county.run_s(100);
+        for (words, name) in &self.words {
+            for shown in self.dispatchers.iter().filter_map(|&who| self.county.shown(who, words)) {
+                assert_eq!(shown.call.unwrap().name, *name, "{words}");
+            }
+        }
+    }
+}
+
+#[test]
+fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
+    for seed in seeds(&[]) {
+        let mut shift = Shift::new(seed);
+        for number in 0..STEPS {
+            shift.step(number);
+            shift.check();
+        }
+        shift.check_that_all_have_the_names();
+        shift.check();
+    }
+}
