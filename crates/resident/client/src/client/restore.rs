@@ -11,6 +11,12 @@ impl<S: Storage> Client<S> {
     /// Call once after `open` if the storage came from a backup. Without this call the apps still
     /// recover, but what is written to this one may open only once receipts have been overdue for a while.
     pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
+        self.withhold_waiting_calls(|_| true)?;
+        self.moved_in(now)
+    }
+
+    /// The same, if the other copy stopped as it made the backup. Its waiting calls go on from here.
+    pub fn moved_in(&mut self, now: Instant) -> Result<(), Error> {
         self.profile.is_displaced = false;
         // What a gateway confirmed was another device's clock.
         self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);

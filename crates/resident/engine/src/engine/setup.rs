@@ -13,7 +13,7 @@ impl Engine {
         let Profile { plan, identity, name, is_restored, is_walk_up, is_moved_out, shares_name, gives_name } =
             self.store.profile()?;
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
-        (self.name, self.is_walk_up, self.is_moved_out) = (name, is_walk_up, is_moved_out);
+        (self.name, self.is_walk_up, self.is_moved_out) = (name, is_walk_up, is_moved_out && !is_restored);
         (self.shares_name, self.gives_name) = (shares_name, gives_name);
         self.me = identity.as_ref().map(Identity::card);
         if let Some(mut identity) = identity {
@@ -22,7 +22,7 @@ impl Engine {
                 Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
             self.now = client.read_clocks(self.reading);
             if is_restored {
-                client.restored_from_backup(self.now)?;
+                if is_moved_out { client.moved_in(self.now) } else { client.restored_from_backup(self.now) }?;
                 client.drive(self.now)?;
                 self.store.finish_restore()?;
             }

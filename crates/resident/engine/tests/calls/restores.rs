@@ -300,3 +300,45 @@ fn a_restored_callers_calls_stand_in_the_order_of_writing_whichever_comes_back_f
         assert_eq!(Vec::from_iter(county.own_lines(ana).into_iter().filter_map(|line| line.text)), lines);
     }
 }
+
+#[test]
+fn a_waiting_call_goes_on_once_from_the_app_that_its_caller_moves_to() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.leave(ana);
+    county.call(ana, "help");
+    let move_out = harbor_engine::api::Command::MoveOut { passphrase: "correct horse".into() };
+    let backup: harbor_engine::api::Base64 = county.ask(ana, move_out).unwrap();
+    for _ in 0..2 {
+        county.restore(ana, backup.clone());
+        county.start(ana);
+        county.run_s(40);
+        assert_eq!((county.log(maria).len(), county.stage(ana, "help")), (1, Some(Stage::Shown)));
+    }
+}
+
+#[test]
+fn a_move_that_is_opened_again_hears_of_its_close_from_a_desk_that_learns_it_late() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.leave(ana);
+    county.call(ana, "help");
+    let move_out = harbor_engine::api::Command::MoveOut { passphrase: "correct horse".into() };
+    let backup: harbor_engine::api::Base64 = county.ask(ana, move_out).unwrap();
+    county.restore(ana, backup.clone());
+    county.stop(pat);
+    county.kill_node(HILL);
+    county.start(ana);
+    county.run_s(5);
+    county.mark(maria, "help", Mark::Closed);
+    [maria, dev, ana].into_iter().for_each(|who| county.stop(who));
+    [HALL, QUAY].into_iter().for_each(|node| county.kill_node(node));
+    county.start_node(HILL);
+    county.run_s(30);
+    county.start(pat);
+    county.restore(ana, backup);
+    county.go(ana, HILL);
+    county.run_s(30);
+    assert_eq!(county.stage(ana, "help"), Some(Stage::Shown));
+    county.start_node(HALL);
+    county.run_s(90);
+    assert_eq!(county.stage(ana, "help"), Some(Stage::Closed));
+}

@@ -163,16 +163,14 @@ impl<S: Storage> Client<S> {
         self.spare_letters(missed);
     }
 
-    /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
-    pub(super) fn withhold_calls(&mut self) -> Result<(), Error> {
-        self.withhold_waiting_calls(|_| true)?;
+    /// One that was shown in a backup may have been closed since.
+    pub(super) fn withhold_shown_calls(&mut self) {
         self.edit_calls(
-            |call| call.on_its_way().is_none(),
+            |call| call.state.is_some() && call.on_its_way().is_none(),
             |_, OwnCall { pursuit, .. }| {
                 (pursuit.is_from_backup, pursuit.is_asking, pursuit.ask_at) = (true, false, None)
             },
         );
-        Ok(())
     }
 
     /// Stops these among the calls that no node has saved.

@@ -101,9 +101,9 @@ impl<S: Storage> Client<S> {
         self.review_table(now)
     }
 
-    /// Keeps back the calls and replies that were waiting when a backup was made.
+    /// Keeps back the replies that were waiting when a backup was made, and the calls that no person had.
     pub(super) fn withhold_about_calls(&mut self) -> Result<(), Error> {
-        self.withhold_calls()?;
+        self.withhold_shown_calls();
         self.withhold_replies()
     }
 

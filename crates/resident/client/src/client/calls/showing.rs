@@ -80,8 +80,18 @@ impl<S: Storage> Client<S> {
             if is_new && is_mine && word.told.mark == Mark::New {
                 self.add_remark(kept, &Remark::Holds { word: word.id, unix_s: self.reckoned_s(now) });
             }
-            if is_new && self.forgetting_of(word.mailbox)?.is_some_and(|(at, _)| word.sent < at) {
+            let is_forgotten = self.forgetting_of(word.mailbox)?.is_some_and(|(at, _)| word.sent < at);
+            if is_new && is_forgotten {
                 forgetful = Some(word.mailbox);
+            }
+            // Whoever made these marks may have told only an earlier life of her app.
+            let may_lack_marks = match cause {
+                Cause::Delivery(delivered, ..) => is_new && delivered == name,
+                Cause::Gateway => !is_new && is_forgotten,
+                Cause::Deed | Cause::Letter => false,
+            };
+            if may_lack_marks && word.told.marks != before.marks {
+                self.send_marks_to_caller(now, &word);
             }
             if is_new || word.told != before {
                 self.put_word(name, kept.name, Some(word));
