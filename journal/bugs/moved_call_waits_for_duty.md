@@ -12,4 +12,4 @@ Found by a tester, which is a model.
 
 **What failed.** Hastening moves among the other urgent notes brought four of the six calls, and hastening every urgent note brought one. With moves hastened in the answers' batches, whatever the queues, nodes in trial 51007570 sent on 112 copies of first calls, against 34 without.
 
-**Cost.** A gateway of 0.5.0 can't read such a note.
+**Cost.** A gateway of 0.5.0 can't read such a note, so no call moves to it by radio until it is upgraded.

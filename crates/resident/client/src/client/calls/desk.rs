@@ -131,8 +131,8 @@ impl<S: Storage> Client<S> {
         if is_sought {
             part.join(&self.tried_everywhere());
         }
-        let is_from_afar =
-            has_been_elsewhere && (age >= Call::UNANSWERED || opened.text.follows.is_some()) || is_sought;
+        let is_from_afar = has_been_elsewhere && (age >= Call::UNANSWERED || opened.text.follows.is_some())
+            || is_sought && opened.text.form != CallText::USUAL;
         if is_from_afar || !self.calls.sync.is_even {
             let doubted =
                 Doubted { sent: earlier_by(now, age), answer, until: now + DOUBT_TIME, is_from_afar };
