@@ -70,6 +70,7 @@ pub(super) fn check_in(session: &mut Session, args: CheckInArgs) -> anyhow::Resu
         needs_supplies: args.supplies,
         people: args.people,
         replaces_need: args.replace_need,
+        repeats: None,
     };
     let others =
         if args.replace_need { end_need_for_others(session, &contacts, is_to_family)? } else { Vec::new() };

@@ -16,7 +16,7 @@ pub fn to_part(item: &Item) -> Result<Part, Problem> {
         Item::CheckIn { people: Some(people), .. } if !(1..=most).contains(&people) => {
             return Err(Problem::invalid(format_args!("a check-in is for 1 to {most} people")));
         }
-        Item::CheckIn { needs_supplies, people, replaces_need } => {
+        Item::CheckIn { needs_supplies, people, replaces_need, .. } => {
             Part::CheckIn(CheckIn { needs_supplies, replaces_need, people: people.unwrap_or(0) })
         }
         Item::Ask => Part::Ask,
@@ -41,9 +41,12 @@ pub fn typed_position(text: &str) -> Result<Degrees, Problem> {
 /// `None` for any other part, and for one that no sound app would send.
 pub fn of_part(part: &Part) -> Option<Item> {
     Some(match part {
-        &Part::CheckIn(CheckIn { needs_supplies, replaces_need, people }) => {
-            Item::CheckIn { needs_supplies, replaces_need, people: (people > 0).then_some(people) }
-        }
+        &Part::CheckIn(CheckIn { needs_supplies, replaces_need, people }) => Item::CheckIn {
+            needs_supplies,
+            replaces_need,
+            people: (people > 0).then_some(people),
+            repeats: None,
+        },
         Part::Ask => Item::Ask,
         Part::NeedEnded => Item::NeedEnded,
         Part::Position(position) => {

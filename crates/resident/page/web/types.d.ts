@@ -357,7 +357,11 @@ people: number | null,
 /**
  * It takes the place of its sender's earlier calls for supplies, which otherwise stand.
  */
-replaces_need: boolean, } | { "kind": "ask" } | { "kind": "need_ended" } | { "kind": "position", at: Degrees, } | { "kind": "card", name: string, card: string, };
+replaces_need: boolean,
+/**
+ * The id of an earlier line, whose call for supplies it says again after a restore. A command's is ignored.
+ */
+repeats?: number, } | { "kind": "ask" } | { "kind": "need_ended" } | { "kind": "position", at: Degrees, } | { "kind": "card", name: string, card: string, };
 
 export type JsonValue = number | string | boolean | Array<JsonValue> | { [key in string]: JsonValue } | null;
 

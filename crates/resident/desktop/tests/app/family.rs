@@ -11,7 +11,7 @@ fn item(item: Item, words: &str) -> Content {
 }
 
 fn check_in(needs_supplies: bool, replaces_need: bool, people: u8) -> Item {
-    Item::CheckIn { needs_supplies, replaces_need, people: Some(people) }
+    Item::CheckIn { needs_supplies, replaces_need, people: Some(people), repeats: None }
 }
 
 fn family(app: &mut App) -> Result<Vec<Relative>> {

@@ -16,6 +16,10 @@ pub enum Item {
         /// It takes the place of its sender's earlier calls for supplies, which otherwise stand.
         #[serde(default)]
         replaces_need: bool,
+        /// The id of an earlier line, whose call for supplies it says again after a restore. A command's is ignored.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[cfg_attr(test, ts(optional))]
+        repeats: Option<i64>,
     },
     /// "Are you safe?"
     Ask,

@@ -151,7 +151,7 @@ impl Engine {
 
 fn repeat_of_need(line: Message) -> Option<(Label, Item, String)> {
     let Item::CheckIn { needs_supplies: true, people, .. } = line.item? else { return None };
-    let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false };
+    let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false, repeats: None };
     Some((Label::random(), item, line.text.unwrap_or_default()))
 }
 

@@ -215,7 +215,7 @@ impl Store {
                 restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
             FROM message WHERE id = ? AND key IN (message.contact, group_key)";
         self.run(sql, [id])?;
-        let has_item = self.take_parts(id, &body.parts().unwrap_or_default(), travelled.is_some())?;
+        let has_item = self.take_parts(id, body, travelled.is_some())?;
         match body.unpack() {
             Ok(plain) if body.class() == Class::Bulk => {
                 let (file, bytes) = attachment::unwrap(&plain);

@@ -1,9 +1,9 @@
 //! The items that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{CheckIn, Event, Part, Role};
+use harbor_client::{Body, CheckIn, Event, Part, Role};
 
-use super::{Known, Revisions, Spelt, Store};
+use super::{Known, Revisions, Spelt, Store, Tidings};
 use crate::api::{Degrees, Directions, Item, Message};
 use crate::{item, places};
 
@@ -15,20 +15,41 @@ const IS_RELATIVE: &str = "(is_family OR EXISTS (SELECT 1 FROM message INDEXED B
 
 impl Store {
     /// Returns whether the line now has an item.
-    pub(super) fn take_parts(&self, id: i64, parts: &[Part], is_theirs: bool) -> rusqlite::Result<bool> {
+    pub(super) fn take_parts(&self, id: i64, body: &Body, is_theirs: bool) -> rusqlite::Result<bool> {
+        let parts = body.parts().unwrap_or_default();
         let name = parts.iter().find_map(|it| if let Part::Name(name) = it { Some(&**name) } else { None });
         self.take_name(id, name, is_theirs)?;
-        let Some(item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
+        let Some(mut item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
+        let role = Role::of(&parts);
+        if let (Role::Repeat, Item::CheckIn { repeats, people, .. }) = (role, &mut item) {
+            *repeats = self.need_from_before_restore(id, is_theirs, *people, body)?;
+        }
         if is_theirs && let Item::CheckIn { replaces_need, .. } = item {
             let sql =
                 "UPDATE contact SET is_from_backup = 0 FROM message WHERE id = ? AND key = message.contact
                 AND is_from_backup AND (? OR ? AND restored_at_ms IS NULL)";
-            self.run(
-                sql,
-                (id, Role::of(parts) == Role::Whole, replaces_need && Role::of(parts) == Role::Plain),
-            )?;
+            self.run(sql, (id, role == Role::Whole, replaces_need && role == Role::Plain))?;
         }
         self.run("UPDATE message SET item = ?2 WHERE id = ?1", (id, Spelt(item))).and(Ok(true))
+    }
+
+    /// The need that stands and that this line says again, if we have its words.
+    fn need_from_before_restore(
+        &self,
+        id: i64,
+        is_theirs: bool,
+        people: Option<u8>,
+        body: &Body,
+    ) -> rusqlite::Result<Option<i64>> {
+        let sender = self.contacts_where("key = (SELECT contact FROM message WHERE id = ?)", [id])?.pop();
+        let Some(key) = sender.map(|it| it.card.key) else { return Ok(None) };
+        let words = body.unpack().ok().filter(|_| body.has_words());
+        let sql = "SELECT min(id) FROM message WHERE id IN (SELECT value FROM json_each(?)) AND id <= ?
+            AND item IS NOT NULL AND item ->> 'people' IS ? AND text IS ?";
+        let Tidings { theirs, written, .. } = self.tidings(&key)?;
+        let needs = if is_theirs { theirs.needs } else { written.needs };
+        let words = words.as_deref().map(String::from_utf8_lossy);
+        Ok(self.value(sql, (Spelt(needs), self.restored_after(&key)?, people, words))?.flatten())
     }
 
     /// A check-in is never sent again as it was, so a new one stands for those that have failed.

@@ -48,7 +48,8 @@ impl Words {
             (self.needs, self.end_of_needs) = (Vec::new(), Some(id));
         }
         match item {
-            Some(Item::CheckIn { needs_supplies: true, .. }) => {
+            Some(Item::CheckIn { needs_supplies: true, repeats, .. }) => {
+                self.needs.retain(|&need| Some(need) != *repeats || has_failed);
                 self.needs.push(id);
                 self.check_in = Some(id);
             }

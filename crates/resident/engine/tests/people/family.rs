@@ -1,7 +1,7 @@
 //! A relative's state changes only by what that relative sends.
 
 use harbor_bundle::Instant;
-use harbor_engine::api::{Command, Content, Item, Label, Message, Relative, State};
+use harbor_engine::api::{Base64, Command, Content, Item, Label, Message, Relative, State};
 use harbor_engine::{Database, Engine, Now};
 use serde_json::{Value, json};
 
@@ -323,4 +323,54 @@ fn a_repeated_need_replaces_no_words() {
     street.send_item(BEN, "Ana", SAFE, "");
     let lines = street.lines_with(BEN, "Ana");
     assert_eq!(lines.iter().filter(|it| it.state == State::Saved).count(), 3);
+}
+
+fn restore_ana(street: &mut County, backup: Base64) {
+    street.restore(ANA, backup);
+    street.start(ANA);
+    street.run_s(30);
+}
+
+#[test]
+fn while_he_has_erased_a_need_his_others_stand_once_for_a_restored_reader() {
+    let mut street = relatives();
+    let message = street.send_item(BEN, "Ana", NEED, "insulin").id;
+    street.order(BEN, Command::Erase { message });
+    ["water", "water", ""].into_iter().for_each(|words| _ = street.send_item(BEN, "Ana", NEED, words));
+    let backup = street.back_up(ANA);
+    street.send_item(BEN, "Ana", NEED, "fuel");
+    restore_ana(&mut street, backup);
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert_eq!(needs(&mut street), json!(["insulin", "water", "water", null, "fuel"]));
+    clear(&mut street, ANA, "Ben");
+    assert_eq!(
+        (street.relative(ANA, "Ben").needs.len(), street.relative(BEN, "Ana").our_needs.len()),
+        (5, 5)
+    );
+}
+
+#[test]
+#[should_panic(expected = "it has ended")]
+fn known_issue_an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
+    let mut street = relatives();
+    street.send_item(BEN, "Ana", NEED, "water");
+    street.stop(BEN);
+    let tables = "record contact message";
+    tables
+        .split(' ')
+        .for_each(|it| street.run_sql(BEN, &format!("CREATE TEMP TABLE old_{it} AS SELECT * FROM {it}")));
+    street.start(BEN);
+    street.send_item(BEN, "Ana", NEED, "insulin");
+    street.run_s(100);
+    let backup = street.back_up(ANA);
+    street.stop(BEN);
+    street.run_sql(BEN, "PRAGMA foreign_keys = OFF");
+    for it in tables.split(' ') {
+        street.run_sql(BEN, &format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it}"));
+    }
+    street.start(BEN);
+    ["Hello", "Are you there?"].into_iter().for_each(|words| _ = street.say(BEN, "Ana", words));
+    restore_ana(&mut street, backup);
+    street.send_item(BEN, "Ana", SAFE, "");
+    assert!(needs(&mut street).as_array().unwrap().contains(&json!("insulin")), "it has ended");
 }

@@ -11,9 +11,13 @@ pub const BEN: usize = 1;
 pub const CAI: usize = 2;
 pub const EVE: usize = 3;
 
-pub const SAFE: Item = Item::CheckIn { needs_supplies: false, people: None, replaces_need: false };
-pub const NEED: Item = Item::CheckIn { needs_supplies: true, people: None, replaces_need: false };
-pub const NO_NEED: Item = Item::CheckIn { needs_supplies: false, people: None, replaces_need: true };
+pub const SAFE: Item = check_in(false, false);
+pub const NEED: Item = check_in(true, false);
+pub const NO_NEED: Item = check_in(false, true);
+
+const fn check_in(needs_supplies: bool, replaces_need: bool) -> Item {
+    Item::CheckIn { needs_supplies, people: None, replaces_need, repeats: None }
+}
 
 /// Nobody lives at the hall, and nobody has a contact yet.
 pub fn street() -> County {
