@@ -63,8 +63,8 @@ impl<'a> SecondDisks<'a> {
     pub fn look(&mut self, at: Duration, node: NodeId, status: &Status) {
         let (store, look) = (&status.store, self.looks.entry(node).or_default());
         let was_stopped = std::mem::replace(&mut look.at, at) + STOPPED_AFTER < at;
-        look.room_bytes =
-            if store.failing { 0 } else { (store.quota_bytes / 2).saturating_sub(store.live_bytes) };
+        let used_bytes = store.live_bytes + status.mirrored_bytes;
+        look.room_bytes = if store.failing { 0 } else { (store.quota_bytes / 2).saturating_sub(used_bytes) };
         self.have_failed.extend(store.failing.then_some(node));
 
         let works = |node| self.looks.get(&node).filter(|it| at <= it.at.min(it.synced_at) + STOPPED_AFTER);
