@@ -56,6 +56,14 @@ impl Original {
         if let Self::Message(tag) = self { custody.rank(tag.key()) } else { Rank::Second }
     }
 
+    /// How much room a holder must have for it. An emergency has a reserve there.
+    fn need<D: Disk>(self, custody: &Custody<D>, bytes: u32) -> u32 {
+        match self {
+            Self::Message(tag) if custody.exposed(tag).is_some_and(|it| it.marks.is_emergency()) => 0,
+            _ => bytes,
+        }
+    }
+
     /// `None` if it needs a copy no more.
     pub fn bytes<D: Disk>(self, custody: &Custody<D>, apps: &Apps) -> Option<u32> {
         match self {
@@ -87,8 +95,8 @@ pub struct Holder {
     pub may_hold_messages: bool,
     /// The files that it is not known to have whole.
     unfinished: BTreeSet<Item>,
-    /// By rank, for texts and for files.
-    full_until: [[Instant; 2]; 2],
+    /// By rank: the least [need](Original::need) that it has refused, and until when that holds.
+    pub refused: [(u32, Instant); 2],
     pub slow_until: Instant,
     /// Each has its own, as two may hand back one file at once.
     pub returns: Returns,
@@ -96,7 +104,7 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(peer: Peer<Name>) -> Self {
-        let (given, bytes, unfinished, full_until, slow_until) = Default::default();
+        let (given, bytes, unfinished, refused, slow_until) = Default::default();
         Self {
             peer,
             given,
@@ -108,7 +116,7 @@ impl Holder {
             knows_labels: true,
             may_hold_messages: false,
             unfinished,
-            full_until,
+            refused,
             slow_until,
             returns: Returns::default(),
         }
@@ -118,7 +126,8 @@ impl Holder {
         let (quota_bytes, is_file) =
             (cx.routes.graph().plan().region.node(node).storage_bytes, original.item(bytes).is_file());
         let rank = original.rank(cx.custody);
-        self.full_until[rank as usize][usize::from(is_file)] <= cx.now
+        let (least_refused, until) = self.refused[rank as usize];
+        (until <= cx.now || original.need(cx.custody, bytes) < least_refused)
             && self.given.len() < rows::most_items(rank)
             && self.bytes[rank as usize] + u64::from(bytes) <= rows::share_bytes(quota_bytes, rank, is_file)
     }
@@ -197,17 +206,20 @@ impl Holder {
         if self.thirds.contains(&original) { Rank::Third } else { Rank::Second }
     }
 
-    /// Takes back what it has refused, and whatever of that size and rank it would refuse next.
-    pub fn note_refusal(&mut self, now: Instant, item: Item) {
-        let Some(original) = Original::of(item).filter(|it| self.given.contains_key(it)) else { return };
-        let rank = self.rank(original);
+    /// Takes back what it has refused, and whatever of that rank it would refuse next.
+    pub fn note_refusal<D: Disk>(&mut self, cx: &Context<D>, item: Item) {
+        let Some((&original, &bytes)) = Original::of(item).and_then(|it| self.given.get_key_value(&it))
+        else {
+            return;
+        };
+        let (rank, need) = (self.rank(original), original.need(cx.custody, bytes));
         self.take_back(original);
-        let full_until = &mut self.full_until[rank as usize][usize::from(item.is_file())..];
-        if full_until[0] <= now {
-            full_until.fill(now + SHUNNING);
+        let (least_refused, until) = &mut self.refused[rank as usize];
+        if *until <= cx.now || need < *least_refused {
+            // Each smaller one has its try, but doesn't put off the next of those that were refused before.
+            (*least_refused, *until) = (need, if *until <= cx.now { cx.now + SHUNNING } else { *until });
             let is_next = |(&it, &bytes): (&Original, &u32)| {
-                (it.item(bytes).is_file() >= item.is_file() && self.rank(it) == rank && self.owes(it))
-                    .then_some(it)
+                (it.need(cx.custody, bytes) >= need && self.rank(it) == rank && self.owes(it)).then_some(it)
             };
             Vec::from_iter(self.given.iter().filter_map(is_next))
                 .into_iter()

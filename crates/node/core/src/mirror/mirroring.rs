@@ -206,6 +206,10 @@ impl Mirroring {
         sound.extend(self.folder.as_ref().map(|_| cx.me));
         sound.retain(|&node| !self.holder(cx, node).peer.is_unanswered());
         if sound != self.sound {
+            // One whose disk had failed refused for want of that.
+            for &node in sound.iter().filter(|node| !self.sound.contains(node)) {
+                self.holders.entry(node).and_modify(|holder| holder.refused = Default::default());
+            }
             // A whole backlog is not copied to the second folder for the moment in which links come up.
             self.search_by(
                 cx.now + if sound == [cx.me] && may_link(cx) { LINKS_WAIT } else { Duration::ZERO },
@@ -351,7 +355,7 @@ impl Mirroring {
             file: &mut self.file,
         };
         let heard = holder.peer.handle(now, letter.message, &view);
-        letter.refused.iter().for_each(|&item| holder.note_refusal(now, item));
+        letter.refused.iter().for_each(|&item| holder.note_refusal(cx, item));
         letter.has.iter().flatten().for_each(|&(item, pieces)| holder.note_progress(item, pieces));
 
         let (mut is_stored, mut mark, mut has) = (true, Mark::default(), Vec::new());

@@ -41,6 +41,25 @@ fn triangle(storage_mib: [u32; 3]) -> Rig {
 }
 
 #[test]
+fn a_mirror_that_has_refused_a_long_text_still_gets_a_short_one_and_an_emergency() {
+    let mut rig = Rig::line(&[64, 1]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    while rig.tally(0, "mirror_was_full") == 0 {
+        rig.send(ann, bob, Class::Normal, 8000).unwrap();
+        rig.run_ms(100);
+    }
+    let mail = [Kind::Normal, Kind::Emergency].map(|kind| rig.post(ann, bob, kind));
+    rig.run_s(1);
+    rig.detach(ann);
+    rig.wipe(0);
+    rig.run_s(20);
+    rig.attach(bob, 0);
+    rig.run_s(5);
+    assert_eq!(mail.map(|envelope| rig.apps[bob].copies_of(&envelope) > 0), [true; 2]);
+}
+
+#[test]
 fn mail_that_is_corrupted_while_it_waits_is_soon_on_two_disks_again() {
     for (damaged, seed) in [0, 1].into_iter().flat_map(|node| (0..3).map(move |seed| (node, seed))) {
         let mut rig = Rig::line(&[64; 2]);
