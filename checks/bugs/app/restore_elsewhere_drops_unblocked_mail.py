@@ -2,14 +2,13 @@
 the backup at another gateway, which has a link to her home. Right: she gets his emergency, as he was blocked neither when he wrote it nor now.
 (CONTROL: she restores at home.)"""
 
-import subprocess
 import time
 
 import isolated  # noqa: F401
 from apps import app, friends, lines, send
-from leads_rig import PASSPHRASE, await_routes, open_at, received, site, start
+from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, received, site, start
 from regions import link, region
-from rig import BASE, CONTROL, finish, kill, until
+from rig import CONTROL, finish, kill, until
 
 region(site("quay", 0), site("hill", 1), link("quay", "hill"))
 start("quay", 0), start("hill", 1), await_routes(2)
@@ -24,11 +23,7 @@ assert send("ben", "ana", "Where are you?", "saved")
 assert send("ben", "ana", "We are on the roof", "saved", 20, "--emergency")
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 if not CONTROL:
-    # Quay's Wi-Fi is out of the new phone's reach.
-    CHAIN = "add table ip far; add chain ip far way { type filter hook input priority 0; }"
-    subprocess.run(
-        ["nft", f"{CHAIN}; add rule ip far way tcp dport {BASE + 1} tcp flags syn drop"], check=True
-    )
+    leave_wifi(0)
 open_at(0 if CONTROL else 1, "new")
 assert until(lambda: lines("new", "list")[0]["trust"] == "accepted", 30)
 assert send("ben", "ana", "Did you get that?", "delivered", 30)

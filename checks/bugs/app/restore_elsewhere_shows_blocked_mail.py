@@ -1,14 +1,13 @@
 """Ana makes a backup, and later blocks Ben. Her phone is lost, and he writes to her. She restores the backup at another gateway, which has a link to her home.
 Right: the block holds, so she doesn't see his text and he doesn't get "delivered". (CONTROL: she restores at home.)"""
 
-import subprocess
 import time
 
 import isolated  # noqa: F401
 from apps import app, friends, lines, send
-from leads_rig import PASSPHRASE, await_routes, open_at, received, site, start
+from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, received, site, start
 from regions import link, region
-from rig import BASE, CONTROL, finish, kill, until
+from rig import CONTROL, finish, kill, until
 
 region(site("quay", 0), site("hill", 1), link("quay", "hill"))
 start("quay", 0), start("hill", 1), await_routes(2)
@@ -21,11 +20,7 @@ time.sleep(3), kill(phone), time.sleep(3)
 assert send("ben", "ana", "I know where you are", "saved")
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 if not CONTROL:
-    # Quay's Wi-Fi is out of the new phone's reach.
-    CHAIN = "add table ip far; add chain ip far way { type filter hook input priority 0; }"
-    subprocess.run(
-        ["nft", f"{CHAIN}; add rule ip far way tcp dport {BASE + 1} tcp flags syn drop"], check=True
-    )
+    leave_wifi(0)
 open_at(0 if CONTROL else 1, "new")
 until(lambda: lines("new", "list")[0]["trust"] == "blocked", 30), time.sleep(5)
 finish(

@@ -3,14 +3,16 @@
 import base64
 import json
 import math
+import os
 import socket
 import struct
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, page, resident
 from nodes import start_node
+from proxies import Wifi
 from regions import gateway, region
-from rig import harbor, until
+from rig import harbor, stop, until
 
 PASSPHRASE = "seven green herring boxes\n"
 
@@ -107,3 +109,21 @@ def with_home(card, number):
     raw = bytearray(base64.b32decode(digits)[:-3])
     raw[32:36] = [0, number, 0, 0]
     return f"{start}:" + base64.b32encode(raw + blake3(bytes(raw))[:3]).decode()
+
+
+def behind_weak_wifi(has_video):
+    """Ana and Ben share the group `street`, and their apps are open. Returns her Wi-Fi, which is down."""
+    quay, cards = one_gateway("ana", "ben")
+    know("ana", cards, "ben"), know("ben", cards, "ana")
+    app("ana", "group", "make", "street", "ben")
+    if has_video:
+        open("video.bin", "wb").write(os.urandom(6_000_000))
+        app("ben", "send", "--to", "ana", "--file", "video.bin")
+    stop(quay)
+    wifi = Wifi("quay", 0)
+    wifi.is_up, wifi.bytes_per_s = False, 100_000
+    start_node("quay", 0, 60)
+    app("ben", "--gateway", f"127.0.0.1:{wifi.port}", "card")
+    page("ben", 1), page("ana", 0)
+    assert until(lambda: lines("ben", "status")[0]["gateway"], 60)
+    return wifi

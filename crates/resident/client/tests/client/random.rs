@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Class, Instant};
-use harbor_client::{Event, MessageId};
+use harbor_client::{Body, CheckIn, Event, MessageId, Part};
 use harbor_region::NodeId;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -190,5 +190,38 @@ fn with_restores_nothing_is_lost_or_repeated_in_silence() {
     for (seed, restores) in (0..150).zip([Restores::Told, Restores::Any, Restores::Any].into_iter().cycle()) {
         let run = play(seed, restores);
         [A, B].into_iter().for_each(|from| check_promises(&run, from, seed));
+    }
+}
+
+/// The node repairs all that it has saved, and nothing expires or is cancelled.
+#[test]
+fn a_restored_sender_leaves_no_gap_once_all_that_she_sent_has_come() {
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut world = if rng.random() { World::friends() } else { World::strangers(3) };
+        world.outlook = if rng.random() { BUSY } else { Outlook::Fast };
+        let mut backup = world.backup(A);
+        for step in 0..rng.random_range(5..40) {
+            match rng.random_range(0..12) {
+                way @ 0..5 => {
+                    let mut body = Body::pack(Class::Normal, format!("text {step}").as_bytes());
+                    if way < 2 {
+                        body = body.with(Part::CheckIn(CheckIn::default()));
+                    }
+                    world.write_body(A, B, body, secs(LONG_S));
+                    world.pump(A);
+                }
+                5 if world.at[A].is_some() => world.flush(),
+                5 | 6 => world.air.retain(|_| rng.random()),
+                7 => world.move_to(A, Some(HOME).filter(|_| rng.random())),
+                8 => world.wait(secs(rng.random_range(0..2000))),
+                9 => backup = world.backup(A),
+                _ => world.restore(A, backup.clone(), rng.random()),
+            }
+        }
+        world.move_to(A, Some(HOME));
+        world.calm(10);
+        let screen = world.screen(B, A);
+        assert!(screen.iter().all(|it| it.starts_with("text")), "seed {seed}: {screen:?}");
     }
 }
