@@ -196,8 +196,15 @@ impl Replica {
         if let Extent::Change(_) = row.extent {
             untold.retain(|&peer| row.part.stops.keys().all(|stop| stop.gateway != peer));
         }
+        let is_even = row.extent == Extent::Change(self.call.content_digest());
+        // By radio a debt can be hours old, and others have often paid it since. The row may be as old, so a digest must follow.
+        if let Some(debt) = self.debts.get_mut(&from).filter(|debt| debt.kind != Owed::Rest) {
+            let lacking = if is_even { Call::default() } else { debt.part.beyond(&row.part) };
+            (debt.part.words, debt.part.replies) = (lacking.words, lacking.replies);
+            debt.kind = if is_even { Owed::Change } else { debt.kind };
+        }
         match row.extent {
-            Extent::Change(digest) if digest == self.call.content_digest() => {}
+            Extent::Change(_) if is_even => {}
             Extent::Change(_) => self.owe(from, Owed::Whole, &Call::default()),
             Extent::Whole => {
                 let rest = self.call.beyond(&row.part);
@@ -265,6 +272,15 @@ impl Replica {
                 ..part
             },
             extent,
+        }
+    }
+
+    /// This gateway has stored a row that was sent to it, so the next one repeats none of that.
+    pub fn credit(&mut self, peer: NodeId, row: &Row) {
+        let Some(debt) = self.debts.get_mut(&peer) else { return };
+        debt.part = debt.part.beyond(&row.part);
+        if row.extent == Extent::Whole {
+            debt.kind = debt.kind.min(Owed::Change);
         }
     }
 

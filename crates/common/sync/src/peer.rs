@@ -69,6 +69,8 @@ pub struct Heard<Name> {
     pub acknowledgement: Option<Message<Name>>,
     /// Rows that the other side has now stored as they stand here.
     pub confirmed: Vec<Name>,
+    /// Rows that it has stored as they were last sent, whether or not they have changed since.
+    pub stored: Vec<Name>,
 }
 
 impl<Name: Copy + Ord + Serialize> Peer<Name> {
@@ -165,10 +167,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     pub fn handle(&mut self, now: Instant, message: Message<Name>, table: &impl Table<Name>) -> Heard<Name> {
         let Message { run, number, items } = message;
-        let mut heard = Heard { rows: Vec::new(), acknowledgement: None, confirmed: Vec::new() };
+        let mut heard =
+            Heard { rows: Vec::new(), acknowledgement: None, confirmed: Vec::new(), stored: Vec::new() };
         if items.is_empty() {
             if run == self.run {
-                heard.confirmed = self.confirm(now, number);
+                heard.stored = self.confirm(now, number);
+                heard.confirmed = heard.stored.iter().copied().filter(|it| self.changed.settle(it)).collect();
             }
             return heard;
         }
@@ -232,7 +236,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         }
         names.retain(|name| {
             let is_latest = self.sent.get(name) == Some(&number);
-            is_latest && self.sent.remove(name).is_some() && self.changed.settle(name)
+            is_latest && self.sent.remove(name).is_some()
         });
         names
     }

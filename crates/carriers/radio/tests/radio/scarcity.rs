@@ -165,3 +165,16 @@ fn duty_is_kept_from_receipts_only_while_the_channel_carries_texts() {
         assert_eq!(rig.wait_of(receipt).is_none(), others_go_on);
     }
 }
+
+#[test]
+fn a_long_queue_leaves_no_duty_idle_but_the_reserves() {
+    let mut rig = Rig::pair(1, |channel| {
+        (channel.duty, channel.duty_window) = (0.01, secs(600));
+        (channel.frame_bytes, channel.overhead) = (51, Duration::from_millis(60));
+    });
+    rig.run(secs(300));
+    (0..40).for_each(|_| _ = rig.send(0, 1, Kind::Normal, 2000));
+    rig.run(secs(12 * HOUR_S));
+    // All that texts may spend is about 1,700 frames, with their answers.
+    assert!(rig.frames.len() > 1550, "{} frames", rig.frames.len());
+}

@@ -91,7 +91,7 @@ impl Shelf {
     /// Whether it is no use to hear of it.
     pub fn knows(&self, id: BulletinId) -> bool {
         self.alerts.get(id).is_some()
-            || self.plans.get(id).is_some()
+            || self.plans.knows(id)
             || self.declined.contains(&id)
             || self.early.iter().any(|(it, _)| it.id == id)
     }

@@ -38,6 +38,7 @@ struct Newest {
     founder: OperatorId,
     serial: u64,
     renumbered_at: u64,
+    whole_id: BulletinId,
     /// Made when it is first asked for.
     whole: Option<Bulletin>,
 }
@@ -53,7 +54,9 @@ impl Plans {
     pub fn begin(&mut self, signed: Bytes, plan: &Plan) {
         let (serial, renumbered_at) = (plan.serial, plan.renumbered_at());
         let founder = OperatorId::claimed_by(&signed).ok();
-        self.newest = founder.map(|founder| Newest { signed, founder, serial, renumbered_at, whole: None });
+        let whole_id = BulletinId::of(&delta::between(None, &signed));
+        self.newest =
+            founder.map(|founder| Newest { signed, founder, serial, renumbered_at, whole_id, whole: None });
         self.barred = None;
     }
 
@@ -89,6 +92,11 @@ impl Plans {
 
     pub fn is_fresh(&self, now: Instant) -> bool {
         now < self.fresh_until
+    }
+
+    /// Whether it is a step that has been taken, or the whole of the newest plan.
+    pub fn knows(&self, id: BulletinId) -> bool {
+        self.get(id).is_some() || self.newest.as_ref().is_some_and(|newest| newest.whole_id == id)
     }
 
     pub fn get(&self, id: BulletinId) -> Option<&Bulletin> {

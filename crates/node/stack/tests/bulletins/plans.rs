@@ -193,3 +193,29 @@ fn a_node_that_restarts_on_a_dead_tuning_falls_back_to_the_last_that_worked() {
     net.run(3 * HOUR_S);
     assert_eq!(net.serials(), [4; 2]);
 }
+
+/// Node 2 alone has plan 2, so node 0 must send it the whole of plan 3, which takes 70 s. Node 1 starts in the middle of that.
+#[test]
+fn a_node_that_overhears_a_part_of_its_own_plan_asks_for_no_more() {
+    let mut region = chain(3);
+    region.channels[0].members.push(NodeId(2));
+    region.channels.truncate(1);
+    let (mut net, larger) = (Net::new(&region), grown(&region));
+    (0..2).for_each(|node| net.kill(node));
+    net.ask(2, Publish(sign(&larger, 2)));
+    net.run(HOUR_S);
+    net.kill(2);
+    (0..2).for_each(|node| net.start(node));
+    net.ask(0, Publish(sign(&larger, 3)));
+    net.run(12 * HOUR_S);
+    net.kill(1);
+    net.start(2);
+    let before = net.airtime;
+    while net.airtime - before < Duration::from_secs(30) {
+        net.run(1);
+    }
+    net.start(1);
+    net.run(6 * HOUR_S);
+    assert_eq!(net.serials(), [3; 3]);
+    assert!(net.airtime - before < Duration::from_secs(90), "{:?}", net.airtime - before);
+}

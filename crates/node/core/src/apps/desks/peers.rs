@@ -89,7 +89,11 @@ struct Gateway {
     silent_since: Option<Instant>,
     /// The latest note on each way. A repeat takes its place if it has yet to leave.
     notes: BTreeMap<Way, BundleId>,
+    /// The rows in those, until it has stored them.
+    said: Said,
 }
+
+type Said = BTreeMap<(Way, Name), Row>;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Reach {
@@ -105,6 +109,7 @@ struct Shared<'a, 'b, D> {
     table: &'a Table,
     peer: NodeId,
     way: Way,
+    said: &'a mut Said,
 }
 
 impl Way {
@@ -140,10 +145,12 @@ impl<D> harbor_sync::Table<Name> for Shared<'_, '_, D> {
 
     fn value(&mut self, name: Name) -> Option<Bytes> {
         let replica = &self.table.exactly(name)?.replica;
+        let row = replica.row_for(self.peer);
         if self.way != Way::Link {
             replica.owed_to(self.peer)?;
+            self.said.insert((self.way, name), row.clone());
         }
-        encode_row(self.cx, replica.row_for(self.peer))
+        encode_row(self.cx, row)
     }
 }
 
@@ -255,6 +262,7 @@ impl Peers {
             gateway.syncs.values_mut().for_each(Peer::resume);
         }
         if reach == Reach::Link {
+            gateway.said.clear();
             self.sync(cx, node, Way::Link).meet();
         }
         let shared = table.iter().filter(|(_, entry)| entry.replica.peers().contains(&node));
@@ -332,7 +340,10 @@ impl Peers {
         }
         for (&peer, gateway) in self.gateways.iter_mut().filter(|(_, gateway)| gateway.reach != Reach::None) {
             for (&way, sync) in &mut gateway.syncs {
-                while let Some(message) = sync.poll_message(cx.now, &mut Shared { cx, table, peer, way }) {
+                let said = &mut gateway.said;
+                while let Some(message) =
+                    sync.poll_message(cx.now, &mut Shared { cx, table, peer, way, said })
+                {
                     if let Some((key, _)) =
                         gateway.notes.remove(&way).and_then(|id| cx.custody.find(id, |_| true))
                     {
@@ -438,7 +449,12 @@ impl Desks {
     fn hear<D: Disk>(&mut self, cx: &mut Context<D>, peer: NodeId, way: Way, message: Message<Name>) {
         let (peers, table) = (&mut self.peers, &mut self.table);
         peers.review_way(cx, table, peer);
-        let heard = peers.sync(cx, peer, way).handle(cx.now, message, &Shared { cx, table, peer, way });
+        let said = &mut Said::new();
+        let heard = peers.sync(cx, peer, way).handle(cx.now, message, &Shared { cx, table, peer, way, said });
+        for name in heard.stored {
+            let row = peers.gateways.get_mut(&peer).and_then(|it| it.said.remove(&(way, name)));
+            row.zip(table.get_mut(name)).into_iter().for_each(|(row, it)| it.replica.credit(peer, &row));
+        }
         for name in heard.confirmed {
             // A quicker way may have a later change.
             let mut quicker = Way::QUICKEST_FIRST.into_iter().take_while(|&it| it != way);
