@@ -197,12 +197,6 @@ impl Replica {
             untold.retain(|&peer| row.part.stops.keys().all(|stop| stop.gateway != peer));
         }
         let is_even = row.extent == Extent::Change(self.call.content_digest());
-        // By radio a debt can be hours old, and others have often paid it since. The row may be as old, so a digest must follow.
-        if let Some(debt) = self.debts.get_mut(&from).filter(|debt| debt.kind != Owed::Rest) {
-            let lacking = if is_even { Call::default() } else { debt.part.beyond(&row.part) };
-            (debt.part.words, debt.part.replies) = (lacking.words, lacking.replies);
-            debt.kind = if is_even { Owed::Change } else { debt.kind };
-        }
         match row.extent {
             Extent::Change(_) if is_even => {}
             Extent::Change(_) => self.owe(from, Owed::Whole, &Call::default()),
@@ -216,6 +210,12 @@ impl Replica {
             // It has been told of nothing that has changed here since the `Whole`.
             Extent::Rest if !was_peer && !news.is_empty() => self.owe(from, Owed::Change, &Call::default()),
             Extent::Rest => {}
+        }
+        // By radio a debt can be hours old, and others have often paid it since. The row may be as old, so a digest must follow.
+        if let Some(debt) = self.debts.get_mut(&from).filter(|debt| debt.kind != Owed::Rest) {
+            let lacking = if is_even { Call::default() } else { debt.part.beyond(&row.part) };
+            (debt.part.words, debt.part.replies) = (lacking.words, lacking.replies);
+            debt.kind = if is_even { Owed::Change } else { debt.kind };
         }
         untold.retain(|&peer| peer != from && !news.is_empty() && self.own_stop().is_some());
         untold.into_iter().for_each(|peer| self.owe(peer, Owed::Change, &news));
