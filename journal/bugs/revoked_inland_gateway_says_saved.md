@@ -14,4 +14,4 @@
 
 **Cost.** 8 bytes of the plan for each key that a neighbour revokes or renews.
 
-**What is left.** A gateway that was both added and revoked between two exchanges of plans is refused only once the device has met the host's later plan.
+**What was left.** [A gateway that was both added and revoked between two exchanges](brief_gateway_of_host_says_saved.md). The fix for that has replaced this one.

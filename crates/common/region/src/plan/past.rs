@@ -16,6 +16,9 @@ use crate::{NodeId, PlanError, PublicKey};
 /// A key in one role. A match only ever refuses, so eight bytes will do.
 type Print = [u8; 8];
 
+/// Begins each print that has come from another county's plan, so that none is taken over a second time.
+const HEARD: [u8; 3] = *b"far";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Past {
     /// The plans from this serial on are accounted for. `None` in the formats that kept no account.
@@ -80,6 +83,13 @@ fn print_of(key: &[u8; 32], meaning: &str) -> Print {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
+/// It matches none of this county's own, whatever another puts in its plan.
+fn heard(theirs: Print) -> Print {
+    let mut print = print_of(&blake3::derive_key("harbor retired abroad 1", &theirs), "heard");
+    print[..HEARD.len()].copy_from_slice(&HEARD);
+    print
+}
+
 impl Past {
     /// What a later plan must list if it drops this holder without revoking them. A node's key never comes back.
     fn next_absence(&self, holder: &Holder) -> Print {
@@ -107,6 +117,18 @@ impl Plan {
     /// Voids a key in this role for good. Call it before [`Self::follow`].
     pub fn retire(&mut self, role: Role, key: &[u8; 32]) {
         self.past.retired.insert(role.print(key));
+    }
+
+    /// Takes over what another county has retired, which an evacuee may meet there. Its plan doesn't say which were nodes' keys.
+    pub fn heed_retired_by(&mut self, theirs: &Self) {
+        self.past.retired.extend(theirs.dropped().map(heard));
+    }
+
+    /// Whether this plan knows a key of another county's node to be void.
+    pub fn voids_abroad(&self, key: &[u8; 32]) -> bool {
+        let is_retired = |print| self.past.retired.contains(&print);
+        is_retired(Role::Guest.print(key))
+            || is_retired(heard(Role::Node.print(key))) && self.trusted().all(|holder| holder.key != key)
     }
 
     pub fn note_revocation(&mut self, node: NodeId, number: Option<u32>) {
@@ -145,10 +167,18 @@ impl Plan {
         founders.map(|founder| beginning(founder, self.endings_with(founder))).collect()
     }
 
+    fn dropped(&self) -> impl Iterator<Item = Print> {
+        let beginnings = self.beginnings();
+        self.past
+            .retired
+            .iter()
+            .copied()
+            .filter(move |it| !it.starts_with(&HEARD) && !beginnings.contains(it))
+    }
+
     /// Whether any earlier plan trusted a key that this one doesn't.
     pub fn has_dropped_keys(&self) -> bool {
-        !self.past.retired.is_subset(&self.beginnings())
-            || self.succession.operator() != self.succession.founder()
+        self.dropped().next().is_some() || self.succession.operator() != self.succession.founder()
     }
 
     /// Whether this plan, and so each later one, refuses the holder's key.

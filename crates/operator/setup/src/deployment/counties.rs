@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
-use harbor_region::{OperatorId, Plan, PlanError, PublicKey, Region};
+use harbor_region::{OperatorId, Plan, PlanError, Region};
 
 use super::{Deployment, write_private};
 use crate::configure::PLAN_FILE;
@@ -87,14 +87,9 @@ impl Deployment {
         self.treating.iter().any(|(given, _)| given.0 == founder)
     }
 
-    /// The nodes' keys of a kept plan which the plan that is being taken has voided. An evacuee may meet any of them.
-    pub(super) fn revoked_since(&self, kept: &Theirs) -> Vec<PublicKey> {
-        let given = self.treating.iter().find(|(founder, _)| *founder == kept.founder);
-        let Some(Ok(later)) = given.map(|(founder, signed)| Plan::open(signed, founder)) else {
-            return Vec::new();
-        };
-        let keys = kept.plan.region.node_ids().filter_map(|node| kept.plan.key(node));
-        keys.filter(|key| later.has_retired(key)).copied().collect()
+    /// The plans that are being taken.
+    pub(super) fn given_plans(&self) -> impl Iterator<Item = Plan> {
+        self.treating.iter().filter_map(|(founder, signed)| Plan::open(signed, founder).ok())
     }
 
     pub(super) fn keep_their_plans(&self) -> anyhow::Result<()> {

@@ -62,11 +62,11 @@ impl Deployment {
             for theirs in self.kept_plans(region, &[]) {
                 let revoked = region.guests().iter().filter(|it| region.node(it.node).revoked);
                 keys.extend(revoked.map(|it| it.key).filter(|key| theirs.plan.has_retired(key)));
-                keys.extend(self.revoked_since(&theirs));
                 keys.extend(shut_out(region, &theirs.founder, &theirs.plan));
             }
         }
         keys.iter().for_each(|key| next.retire(Role::Guest, &key.0));
+        self.given_plans().for_each(|theirs| next.heed_retired_by(&theirs));
     }
 
     pub(super) fn note_revocations(&self, next: &mut Plan) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use harbor_applink::{AppEnd, Event, Gateway, LinkError};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_region::{CountyCode, Holder, NodeId, Plan, Role};
+use harbor_region::{CountyCode, NodeId, Plan};
 
 use super::dialler::{Dialler, Step};
 use super::host::Host;
@@ -32,13 +32,8 @@ impl Line {
     fn is_revoked_by(&self, own: &Plan) -> bool {
         let Some(Gateway { node, .. }) = self.gateway else { return false };
         let plan = self.host.as_ref().filter(|_| node.is_abroad()).unwrap_or(&self.plan);
-        plan.key(NodeId::numbered(node.number())).is_some_and(|key| revokes(own, &key.0))
+        plan.key(NodeId::numbered(node.number())).is_some_and(|key| own.voids_abroad(&key.0))
     }
-}
-
-/// Whether a plan has voided this key of another county's node.
-fn revokes(own: &Plan, key: &[u8; 32]) -> bool {
-    own.voids(&Holder { role: Role::Guest, name: "", key })
 }
 
 struct InUse {
@@ -128,7 +123,7 @@ impl Lines {
         let Some(line) = self.open.get_mut(&socket) else { return };
         let (error, met) = match (line.link.handle_message(now, record), line.link.stranger()) {
             (Ok(()), None) => return self.take_events(now, socket),
-            (Ok(()), Some(stranger)) if revokes(&line.plan, &stranger.key) => (LinkError::Impostor, None),
+            (Ok(()), Some(stranger)) if line.plan.voids_abroad(&stranger.key) => (LinkError::Impostor, None),
             (Ok(()), Some(stranger)) => {
                 match (line.link.poll_strangers_plan(), self.strangers.recognise(now, &stranger)) {
                     (Some(delta), _) => {
