@@ -6,8 +6,10 @@ Found by a tester, which is a model. 0.5.0 has it too.
 
 **Cause.** One note is under way at a time, and it is repeated after up to 12 hours. Only the loss of the gateway itself brings that forward.
 
-**Fix.** None yet.
+**Fix.** `desks/overdue.rs`. An urgent note that has left is repeated on either of two signs. A neighbour has lost one of the relays that it was to pass. Or no port has had a backlog for 90 s, which leaves nothing to explain the silence. Each repeat waits as long as all before it.
 
-**Test.** The script, which is expected to fail.
+**Tests.** The script, and `a_move_that_dies_with_a_relay_soon_goes_by_another_and_holds_up_no_later_one` in `harbor-faults`, on quiet and on busy air.
 
-**What failed.** Repeating the note when the router's `last_loss` for that gateway changes. The script still failed, perhaps as that looks only along the present way, which no longer has the dead relay. It also took trial 51007570 from 13.8 to 17.8 hours. Remembering the way that each note took has not been tried.
+**What failed.** Repeating the note when the router's `last_loss` for that gateway changes. Remembering the note's relays did not mend that: a relay counts as lost only with two witnesses, and here only the sender talks to it. On quiet air nobody does, so there is no witness at all.
+
+**Cost.** A note for a gateway that has died unnoticed is repeated about ten times in a quiet day, where it was three times at 1% duty.

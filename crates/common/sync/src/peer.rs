@@ -125,6 +125,11 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         self.left_at.clear();
     }
 
+    /// There is a sign that what is under way has been lost, so its wait ends now.
+    pub fn note_loss(&mut self, now: Instant) {
+        self.lost_at = self.lost_at.min(now);
+    }
+
     /// A row is new, different or gone.
     pub fn note_change(&mut self, name: Name) {
         self.changed.insert(name);

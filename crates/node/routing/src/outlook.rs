@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, Lane, Trail};
+use harbor_carrier::Due;
 use harbor_carrier::{Capacity, Queue};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
@@ -227,6 +228,24 @@ impl Router {
             .iter()
             .filter_map(|&port| links.last_loss(graph, port))
             .max_by_key(|loss| loss.at)
+    }
+
+    /// When it was last found down, or any one neighbour lost it and has yet to find it again.
+    pub fn last_doubt_of(&self, node: NodeId) -> Option<Due> {
+        let Topology { graph, links, .. } = &self.topology;
+        let ports = graph.ports_of(node).iter();
+        let hops = ports.flat_map(|&to| graph.neighbours(to).map(move |from| Hop { from, to }));
+        let accused = hops.filter_map(|hop| Some(Due(links.get(hop)?.down_since()?)));
+        accused.chain(self.last_loss_of(node).map(|loss| loss.at)).max()
+    }
+
+    /// The nodes that would hold such a bundle before its target, as things stand.
+    pub fn relays(&mut self, now: Instant, journey: Journey) -> Vec<NodeId> {
+        self.absorb(now);
+        let (graph, tree) =
+            (&self.topology.graph, self.trees.get(now, &self.topology, journey, Terms::Priced));
+        let nodes = tree.way(graph, journey.target).map(|hop| graph.port(hop.to).node);
+        nodes.filter(|&node| node != journey.target).collect()
     }
 
     fn shortest_way(&mut self, now: Instant, journey: Journey) -> Vec<Hop> {

@@ -1,8 +1,10 @@
 //! Calls that their first desk doesn't take.
 
+use std::time::Duration;
+
 use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, MessageId, Notice, ResidentId, StartDisk, What};
+use harbor_scenario::{Action, MessageId, Notice, ResidentId, StartDisk, Step, What};
 use harbor_sim::Outcome;
 
 use crate::story::*;
@@ -193,4 +195,29 @@ fn untaken_calls_move_on_although_texts_have_used_their_duty() {
     }
     let shown = shown(&story.play(6 * HOUR_S, &[]));
     assert_eq!(shown.iter().filter(|it| matches!(it, (CAI, ..1100))).count(), 6, "{shown:?}");
+}
+
+/// Bob's desk is unattended, and either of two relays leads to Cai's. One dies as the move passes, or just before or after.
+/// The air is then quiet, or full of texts.
+#[test]
+fn a_move_that_dies_with_a_relay_soon_goes_by_another_and_holds_up_no_later_one() {
+    for (relay, texts) in [(1, 0), (2, 0), (1, 100), (2, 100)] {
+        for at in (0..8).map(|quarters| Duration::from_millis(120_000 + 250 * quarters)) {
+            let mut story = Story::new([0, 0], &[], &[&[0, 1, 2], &[1, 2, 3]]);
+            story.region.channels.iter_mut().for_each(|channel| channel.duty = 0.01);
+            (story.desks, story.unattended, story.crowd) = (vec![BOB, CAI], vec![BOB], vec![0]);
+            story.at(60, Action::Call(Notice { id: MessageId::Number(600), from: ANN, text: "help".into() }));
+            story.steps.push(Step { at, action: Action::Kill(vec![NodeId(relay)]) });
+            (0..texts).for_each(|_| _ = story.send(125, [ANN, CAI], 300));
+            story
+                .at(200, Action::Call(Notice { id: MessageId::Number(200), from: DEE, text: "help".into() }));
+            story.go(599, ANN, 0);
+            let shown = shown(&story.play(600, &[]));
+            assert_eq!(
+                shown.iter().filter(|it| it.0 == CAI).count(),
+                2,
+                "{relay} at {at:?}, {texts}: {shown:?}"
+            );
+        }
+    }
 }

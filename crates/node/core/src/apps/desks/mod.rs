@@ -1,7 +1,7 @@
 //! Calls that a desk has shown. From then on only gateways move one, and always whole.
 //!
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
-//! with it, and `peers` the other gateways and the mirror. `moving` finds a person for each call that needs one, and
+//! with it, and `peers` the other gateways and the mirror, with `overdue`. `moving` finds a person for each call that needs one, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
 //! `kin` brings together those that may be parts of one, and `carried` puts them on a USB stick.
 
@@ -10,6 +10,7 @@ mod carried;
 mod earlier;
 mod kin;
 mod moving;
+mod overdue;
 mod peers;
 mod staff;
 mod stuck;

@@ -19,6 +19,7 @@ use harbor_sync::{Message, Pace, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::Desks;
+use super::overdue::Sent;
 use super::table::{Entry, Table};
 use crate::context::Context;
 use crate::post::{self, Topic};
@@ -88,7 +89,7 @@ struct Gateway {
     /// While it has no route, or leaves something urgent unanswered.
     silent_since: Option<Instant>,
     /// The latest note on each way. A repeat takes its place if it has yet to leave.
-    notes: BTreeMap<Way, BundleId>,
+    notes: BTreeMap<Way, Sent>,
     /// The rows in those, until it has stored them.
     said: Said,
 }
@@ -122,8 +123,7 @@ impl Way {
             Self::Move | Self::Urgent => Duration::from_secs(300),
             Self::Calm => Duration::from_secs(3600),
         };
-        let journey = Journey { target, lane: Lane::UrgentReceipt, sealed_bytes: NOTE_BYTES as u32 };
-        let toll = cx.routes.toll(cx.now, journey).min(NOTE_LIFE);
+        let toll = cx.routes.toll(cx.now, journey_to(target)).min(NOTE_LIFE);
         let first_wait = toll.mul_f64(toll.div_duration_f64(TOLL_SCALE)).clamp(least_wait, NOTE_LIFE / 2);
         Pace {
             message_bytes: NOTE_BYTES,
@@ -191,8 +191,9 @@ pub fn is_about_move(sealed: &[u8]) -> bool {
 impl Peers {
     pub fn deadline(&self) -> Option<Instant> {
         let reached = self.gateways.values().filter(|gateway| gateway.reach != Reach::None);
+        let looks = reached.clone().flat_map(Gateway::next_looks);
         let syncs = reached.flat_map(|gateway| gateway.syncs.values()).filter_map(Peer::deadline);
-        syncs.chain(self.gone.values().map(|&(_, until)| until)).min()
+        syncs.chain(looks).chain(self.gone.values().map(|&(_, until)| until)).min()
     }
 
     /// The gateway itself, unless it has gone, and then its heir.
@@ -340,16 +341,21 @@ impl Peers {
         }
         for (&peer, gateway) in self.gateways.iter_mut().filter(|(_, gateway)| gateway.reach != Reach::None) {
             for (&way, sync) in &mut gateway.syncs {
+                if is_awaited(way, sync) && gateway.notes.get_mut(&way).is_some_and(|it| it.seems_lost(cx)) {
+                    sync.note_loss(cx.now);
+                }
                 let said = &mut gateway.said;
                 while let Some(message) =
                     sync.poll_message(cx.now, &mut Shared { cx, table, peer, way, said })
                 {
-                    if let Some((key, _)) =
-                        gateway.notes.remove(&way).and_then(|id| cx.custody.find(id, |_| true))
-                    {
+                    let last = gateway.notes.remove(&way);
+                    if let Some((key, _)) = last.as_ref().and_then(|it| cx.custody.find(it.id, |_| true)) {
                         cx.custody.discard(key);
                     }
-                    gateway.notes.extend(send(cx, peer, way, &note(peer, way, message)).map(|id| (way, id)));
+                    if let Some(id) = send(cx, peer, way, &note(peer, way, message)) {
+                        let repeated = last.as_ref().filter(|_| sync.is_unanswered());
+                        gateway.notes.insert(way, Sent::new(cx, id, journey_to(peer), repeated));
+                    }
                 }
             }
             let is_silent = gateway.syncs.iter().any(|(&way, sync)| way != Way::Calm && sync.is_unanswered());
@@ -358,7 +364,22 @@ impl Peers {
     }
 }
 
+/// That of a full note.
+fn journey_to(target: NodeId) -> Journey {
+    Journey { target, lane: Lane::UrgentReceipt, sealed_bytes: NOTE_BYTES as u32 }
+}
+
+/// Whether a person may be waiting for a note that is under way.
+fn is_awaited(way: Way, sync: &Peer<Name>) -> bool {
+    way != Way::Calm && !sync.is_idle()
+}
+
 impl Gateway {
+    fn next_looks(&self) -> impl Iterator<Item = Instant> {
+        let awaited = self.syncs.iter().filter(|&(&way, sync)| is_awaited(way, sync));
+        awaited.filter_map(|(way, _)| Some(self.notes.get(way)?.next_look))
+    }
+
     fn owes(&self, way: Way, name: Name) -> bool {
         self.syncs.get(&way).is_some_and(|sync| sync.owes(name))
     }
