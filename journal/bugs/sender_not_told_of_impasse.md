@@ -14,4 +14,4 @@
 
 **Cost.** One short note to each neighbour every 10 minutes, while such mail comes. Older nodes drop it, and count it.
 
-**What is left.** Word does not cross the air within a county. A renewed treaty shows only with the first receipt, or after five hours. A cancellation ends the word too, until the next message.
+**What is left.** A cancellation ends the word too, until the next message. [Two other gaps](impasse_outlives_renewal.md) have been closed.

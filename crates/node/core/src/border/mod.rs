@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::custody::{Custody, Place};
 use crate::whereabouts;
 pub use bypass::{Doubts, bypass, way_round_by_lot};
-pub use impasses::{Impasse, Impasses, outlook_past_borders};
+pub use impasses::{Impasse, Impasses, outlook_past_borders, review_impasses};
 pub use repeats::Repeats;
 pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};
@@ -85,7 +85,7 @@ impl Border {
         !graph.is_guest(envelope.to.home)
             && (envelope.kind != Kind::Note
                 || whereabouts::crosses_borders(&envelope.sealed)
-                || Impasse::decode(&envelope.sealed).is_some_and(|it| it.neighbour == self.theirs))
+                || Impasse::decode(&envelope.sealed).is_some_and(|(it, _)| it.neighbour == self.theirs))
     }
 }
 

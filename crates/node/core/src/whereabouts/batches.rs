@@ -158,8 +158,12 @@ impl Whereabouts {
                 cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
-            _ if let Some(impasse) = Impasse::decode(&envelope.sealed) => {
-                self.hear_impasse(cx, impasse, true)
+            _ if let Some((impasse, has_ended)) = Impasse::decode(&envelope.sealed) => {
+                match has_ended {
+                    true => self.end_impasses(cx, impasse.towards),
+                    false => self.hear_impasse(cx, impasse),
+                }
+                impasse.pass_on(cx, envelope.to, has_ended)
             }
             _ if let Some(has_news) = self.open_from_abroad(cx, envelope) => is_worth_keeping = has_news,
             _ => cx.tally.drop("malformed_note"),

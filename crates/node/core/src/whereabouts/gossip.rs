@@ -15,7 +15,7 @@ use super::directory::PARTS;
 use super::inquiries::Inquiry;
 use super::register::Word;
 use super::releases::Release;
-use crate::border::Impasse;
+use crate::border::{Impasse, review_impasses};
 use crate::context::Context;
 use crate::custody::Sender;
 use crate::post::{self, Address, Letter};
@@ -204,7 +204,7 @@ impl Whereabouts {
             Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
             Ok(Message::Needless(to, id)) => super::releases::drop_needless(cx, to, id),
-            Ok(Message::Impasse(impasse)) => self.hear_impasse(cx, impasse, false),
+            Ok(Message::Impasse(impasse)) => self.hear_impasse(cx, impasse),
             Ok(Message::Reached(county)) => self.end_impasses(cx, county),
             Ok(Message::Register(to, word)) if to.node == cx.me => self.hear_register(cx, word),
             Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
@@ -218,18 +218,13 @@ impl Whereabouts {
         self.say_to_all(cx, &Message::Batch(home, batch.to_vec()));
     }
 
-    pub(super) fn hear_impasse<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        impasse: Impasse,
-        is_at_border: bool,
-    ) {
-        if impasse.hear(cx, is_at_border) {
+    pub(super) fn hear_impasse<D: Disk>(&mut self, cx: &mut Context<D>, impasse: Impasse) {
+        if impasse.hear(cx) {
             self.say_to_all(cx, &Message::Impasse(impasse));
         }
     }
 
-    fn end_impasses<D: Disk>(&mut self, cx: &mut Context<D>, county: CountyCode) {
+    pub(super) fn end_impasses<D: Disk>(&mut self, cx: &mut Context<D>, county: CountyCode) {
         if cx.directory.impasses.end(county) {
             self.say_to_all(cx, &Message::Reached(county));
         }
@@ -279,6 +274,7 @@ impl Whereabouts {
         while let Some(county) = cx.directory.impasses.answered.pop_first() {
             self.end_impasses(cx, county);
         }
+        review_impasses(cx);
         if std::mem::replace(&mut self.gossip.epoch, cx.routes.epoch()) != self.gossip.epoch {
             self.review_links(cx);
         }
