@@ -15,6 +15,6 @@ Each still kept its own for repair, and now the two outer nodes held one as well
 
 The same cures a mirror that has no room to hold a lost gateway's video twice, and a large file for the radio of a nearly full store.
 
-**Cost.** One file's memory. A bringer that no receipt reaches has its file passed again at doubling times. Files from another county don't pass so, as they would escape their share of the border.
+**Cost.** One file's memory. A bringer that no receipt reaches has its file passed again at doubling times. At first files from another county did not pass so, as they would have escaped their share of the border. Each pass is now charged to it, and gives way to a file of our own.
 
-**Tests.** `two_neighbours_own_videos_pass_each_other`, `the_only_mirror_sends_on_a_video_that_takes_half_of_its_store`, `a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts`, and the script of this name.
+**Tests.** `two_neighbours_own_videos_pass_each_other`, `a_neighbours_file_passes_a_store_that_has_no_room_for_it`, `the_only_mirror_sends_on_a_video_that_takes_half_of_its_store`, `a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts`, and the script of this name.

@@ -60,29 +60,25 @@ impl<D: Disk> Context<'_, D> {
     }
 
     /// For a bundle that has found no room. Whoever has it must keep it and try again, but a recipient who is attached
-    /// here need not wait for that, and nor need a file that could go on.
-    pub fn show_unstored(&mut self, bundle: Bundle) {
+    /// here need not wait for that, and nor need a file that could go on. True if it does.
+    pub fn show_unstored(&mut self, bundle: Bundle) -> bool {
         if self.directory.is_attended(bundle.envelope.to) {
-            return self.changes.unstored.push(bundle);
+            self.changes.unstored.push(bundle);
+            return false;
         }
         let (to, journey) = (bundle.envelope.to, journey_of(&bundle));
-        // Another county's file would pass uncharged.
-        if !is_file(journey.sealed_bytes.into())
-            || bundle.route.trail.is_imported()
-            || self.custody.store_stats().failing
-        {
-            return;
+        if !is_file(journey.sealed_bytes.into()) || self.custody.store_stats().failing {
+            return false;
         }
         let patience = if self.can_leave(to, journey) {
             UNSTORED_AFTER
         } else if self.is_for_air(self.onward(to, journey)) {
             bundle.envelope.lifetime.pace() / UNSTORED_BY_AIR_AFTER
         } else {
-            return;
+            return false;
         };
-        if self.custody.pass_unstored(self.now, bundle, patience) {
-            self.tally.count("passed_unstored");
-        }
+        let has_passed = self.custody.pass_unstored(self.now, bundle, patience);
+        has_passed.then(|| self.tally.count("passed_unstored")).is_some()
     }
 
     /// Routes count on a relay for a file that is too large to wait in its store. A ferry's links are never up together,

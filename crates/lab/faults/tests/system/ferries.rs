@@ -153,7 +153,6 @@ fn send_photos_round(counties: &str) {
 }
 
 #[test]
-#[should_panic(expected = "unshown is")]
-fn known_issue_mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between() {
+fn mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between() {
     send_photos_round("abcd");
 }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::send_spare_abroad;
 use crate::context::Context;
-use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage, is_file};
 use crate::transit::journey;
 
 /// A shorter wait is worth no copy. Nor is one under this part of a bundle's age, so copies that come back die out.
@@ -58,6 +58,18 @@ impl Windows {
         cx.custody.set_trail(key, trail);
         cx.custody.requeue(key);
         true
+    }
+
+    /// For a store that has refused something. No release comes from another county, and a file that has gone round is in
+    /// other hands, which bring it back if they find no way.
+    pub fn make_room<D: Disk>(&self, cx: &mut Context<D>) {
+        for (&(key, whose), _) in self.0.iter().filter(|&(_, &round)| round == Round::Gone) {
+            let entry =
+                cx.custody.index.get(key).filter(|it| (it.fingerprint, it.role) == (whose, Role::Transit));
+            if entry.is_some_and(|it| is_file(cx.custody.sealed_bytes(key, &it).into())) {
+                cx.custody.discard(key);
+            }
+        }
     }
 
     /// After a change of routes, which may have moved mail to a window's queue.

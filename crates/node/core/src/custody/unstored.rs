@@ -44,7 +44,16 @@ impl<D: Disk> Custody<D> {
             refused.entry(id).or_insert(Refused { last: now, next_pass: now + patience, pause: patience });
         known.last = now;
         let pause = (2 * known.pause).max(LEAST_PAUSE);
-        if now < known.next_pass || self.passing().is_some() || self.has_file_ahead_of(Fingerprint::of(id)) {
+        if now < known.next_pass {
+            return false;
+        }
+        // Another county's may need the air for days.
+        let is_imported = |&(key, _): &(Key, _)| self.index.get(key).is_some_and(|it| it.trail.is_imported());
+        if let Some((key, _)) = self.passing().filter(|it| is_imported(it) && !file.route.trail.is_imported())
+        {
+            self.discard(key);
+        }
+        if self.passing().is_some() || self.has_file_ahead_of(Fingerprint::of(id)) {
             return false;
         }
         let record = self.record_of(now, id, file);

@@ -145,7 +145,10 @@ impl Transit {
                     cx.custody.send_kept_copy(&bundle, |held| self.refusals.is_refused(held));
                 }
                 peer.inspect(|&peer| self.standoffs.note_refusal(now, peer, sealed_bytes));
-                cx.show_unstored(bundle);
+                self.ways.windows.make_room(cx);
+                if cx.show_unstored(bundle) {
+                    charge.into_iter().for_each(|charge| self.shares.charge(charge));
+                }
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };

@@ -41,7 +41,7 @@ impl Receipts {
                 Letter::Wanted(mailboxes) => show(cx, from, &mailboxes),
                 Letter::Shown(mut receipts) => {
                     receipts.retain(|it| it.envelope.kind == Kind::Receipt && it.envelope.is_within_limits());
-                    receipts.into_iter().for_each(|receipt| cx.show_unstored(receipt));
+                    receipts.into_iter().for_each(|receipt| _ = cx.show_unstored(receipt));
                 }
             }
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use harbor_bundle::app::{Outlook, ToApp, ToNode};
-use harbor_bundle::{Envelope, Kind};
-use harbor_region::{CountyCode, NodeId, Treaties};
+use harbor_bundle::{Envelope, Instant, Kind};
+use harbor_region::{CountyCode, NodeId, Plan, Treaties};
+use harbor_stack::{Atlas, Input};
 
 use crate::rig::{FIBER, Rig, WIFI, key_number, region};
 
@@ -186,6 +187,62 @@ fn outlook(rig: &mut Rig, [(from, _), (_, home)]: [Resident; 2]) -> Outlook {
     rig.run_s(5);
     let told = |word: &ToApp| if let ToApp::Outlook { outlook, .. } = *word { Some(outlook) } else { None };
     rig.apps[from].heard.iter().rev().find_map(told).unwrap()
+}
+
+#[test]
+fn a_neighbours_file_passes_a_store_that_has_no_room_for_it() {
+    let mut rig = Rig::counties(region(&[4; 4], &[(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI)]), "abbb");
+    let own = [resident(&mut rig, 1, Some(1)), resident(&mut rig, 3, None)];
+    post(&mut rig, own, Kind::Bulk, 2_000_000);
+    rig.run_s(20);
+    let pair = [resident(&mut rig, 0, Some(0)), resident(&mut rig, 2, Some(2))];
+    let video = post(&mut rig, pair, Kind::Bulk, 2_000_000);
+    rig.run_s(300);
+    let deliveries = rig.apps[pair[1].0].deliveries();
+    assert!(deliveries.iter().any(|it| it.envelope.sealed == video.sealed));
+    assert_eq!(rig.tally(1, "passed_unstored"), 1);
+}
+
+/// No IP path joins her gateway to the border while the neighbour's word comes, or its end.
+#[test]
+fn she_is_told_so_where_gossip_does_not_reach_and_again_once_the_treaty_is_renewed() {
+    let ferry = format!("{WIFI}\nevery_s = 600\nfor_s = 30");
+    for has_restarted in [false, true] {
+        let mut rig = Rig::counties(region(&[64; 4], &[(0, 1, WIFI), (1, 2, WIFI), (3, 0, &ferry)]), "abca");
+        let pair = [resident(&mut rig, 3, Some(3)), resident(&mut rig, 2, None)];
+        let neighbour = [resident(&mut rig, 0, Some(0)), pair[1]];
+        let (far, whole) = (code(&rig, 2), rig.division.as_ref().unwrap().parts[1].plan.clone());
+        rig.cut(1);
+        rig.cut(2);
+        amend(&mut rig, 1, |it| it.counties.retain(|it| it.code != far));
+        let sail = |rig: &mut Rig| {
+            rig.run_s(600 - (rig.now - Instant::ZERO).as_secs() % 600);
+            rig.restore(2);
+            rig.run_s(25);
+            rig.cut(2);
+        };
+        post(&mut rig, neighbour, Kind::Normal, 100);
+        sail(&mut rig);
+        assert_eq!([pair, neighbour].map(|it| outlook(&mut rig, it)), [Outlook::NoPath; 2]);
+
+        let plan = &mut rig.division.as_mut().unwrap().parts[1].plan;
+        let (mut ended, mut renewed) = (Plan::clone(plan), Plan::clone(&whole));
+        ended.follow([&*whole]);
+        renewed.follow([&ended]);
+        renewed.serial += 1;
+        *plan = Arc::new(renewed);
+        let input = Input::Plan(plan.clone(), Atlas::new(plan).into(), Vec::new());
+        if has_restarted {
+            rig.restart(1)
+        } else {
+            rig.give(1, input)
+        }
+        rig.restore(1);
+        rig.run_s(30);
+        assert_eq!(outlook(&mut rig, neighbour), Outlook::Fast);
+        sail(&mut rig);
+        assert_ne!(outlook(&mut rig, pair), Outlook::NoPath);
+    }
 }
 
 #[test]
