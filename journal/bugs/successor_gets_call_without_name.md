@@ -6,6 +6,8 @@ Found by a tester, which is a model.
 
 **Cause.** She answered the desk's question under a newer key for calls than the call's.
 
-**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app also seals the word again under the present key, which leads to her new enrolment.
+**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app answers under the call's own key, with the name that she had already enrolled under it.
 
 **Tests.** The script, and `a_successor_has_the_name_that_went_ahead_of_a_call` in the engine's `calls`.
+
+**What failed.** Sealing the word again under the present key. Any other letter from a desk ended that before it had left, as seed 4010 of `values.rs` showed.

@@ -172,8 +172,9 @@ impl Shift {
         self.dispatchers.iter().chain(&self.callers).for_each(|&who| self.county.start(who));
         self.county.run_s(100);
         for (words, name) in &self.words {
-            for shown in self.dispatchers.iter().filter_map(|&who| self.county.shown(who, words)) {
-                assert_eq!(shown.call.unwrap().name, *name, "{words}");
+            for &who in &self.dispatchers {
+                let Some(shown) = self.county.shown(who, words) else { continue };
+                assert_eq!(shown.call.unwrap().name, *name, "{words} for {}", self.county.apps[who].name);
             }
         }
     }
@@ -181,7 +182,7 @@ impl Shift {
 
 #[test]
 fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
-    for seed in seeds(&[]) {
+    for seed in seeds(&[4010]) {
         let mut shift = Shift::new(seed);
         for number in 0..STEPS {
             shift.step(number);

@@ -11,7 +11,7 @@ use super::{Arrived, Client, ENROLMENT, Stop, TO_CALLER};
 use crate::seal::{Alias, Grant, Key, Secret, pair_secret};
 use crate::state::{FORMER_ROW, REGISTRATION_ROW, Registration, Table};
 use crate::wire::{self, CallHeader, Enrolled, Enrolment, Errand, OtherKeys, ReturnAddress};
-use crate::{CallEvent, Discard, Error, LONGEST_CALLER_NAME_BYTES, Purpose, Storage};
+use crate::{CallEvent, CallId, Discard, Error, LONGEST_CALLER_NAME_BYTES, Purpose, Storage};
 
 /// Between looks for a cheap way to the desks, on average. A radio node's apps must not all choose one moment.
 const LOOK_EVERY: Duration = Duration::from_secs(2 * 3600);
@@ -195,19 +195,38 @@ impl<S: Storage> Client<S> {
         errand: Option<Errand>,
     ) -> Result<(), Error> {
         let Some(alias) = self.alias_for_desks() else { return Ok(()) };
-        self.enrol_as(&alias, Vec::from_iter(desks), kind, errand)
+        self.enrol_as((&alias, self.registration()?.name), Vec::from_iter(desks), kind, errand)
+    }
+
+    /// For a desk that lacks the name which went ahead of a word. It knows the word's ticket only under that word's key for
+    /// calls. A removed dispatcher may have an earlier key, so only the name that she could already read goes under it.
+    pub(super) fn repeat_name(
+        &mut self,
+        desk: Option<Mailbox>,
+        sealing: Option<(CallId, [u8; 32])>,
+    ) -> Result<(), Error> {
+        let earlier = sealing.filter(|&(_, key)| Some(key) != self.call_key()).and_then(|(id, key)| {
+            Some((
+                self.alias_under(key)?,
+                self.calls.own.values().find(|it| it.is_known_as(id))?.draft.name.clone(),
+            ))
+        });
+        match earlier {
+            Some((alias, name)) => {
+                self.enrol_as((&alias, name), Vec::from_iter(desk), Kind::UrgentReceipt, None)
+            }
+            None => self.enrol_with(desk, Kind::UrgentReceipt, None),
+        }
     }
 
     fn enrol_as(
         &mut self,
-        alias: &Alias,
+        (alias, name): (&Alias, String),
         desks: Vec<Mailbox>,
         kind: Kind,
         errand: Option<Errand>,
     ) -> Result<(), Error> {
-        let Registration { name, stamp_ms, .. } = self.registration()?;
-        let enrolment =
-            Enrolment { stamp_ms, name: if errand == Some(Errand::Ticket) { String::new() } else { name } };
+        let enrolment = Enrolment { stamp_ms: self.registration()?.stamp_ms, name };
         let plain =
             [self.return_address(), wire::encode(&enrolment), errand.iter().flat_map(wire::encode).collect()]
                 .concat();
@@ -292,7 +311,12 @@ impl<S: Storage> Client<S> {
             self.note_enrolled(wire::decode(&plain)?)?;
             if let Ok((.., OtherKeys { desk, keys })) = wire::decode::<(Enrolled, u16, _)>(&plain) {
                 for alias in Vec::from_iter(keys.into_iter().filter_map(|key| self.alias_under(key))) {
-                    self.enrol_as(&alias, vec![desk], Kind::UrgentReceipt, Some(Errand::Ticket))?;
+                    self.enrol_as(
+                        (&alias, String::new()),
+                        vec![desk],
+                        Kind::UrgentReceipt,
+                        Some(Errand::Ticket),
+                    )?;
                     regained.push(alias.secret);
                 }
             }

@@ -1,5 +1,6 @@
 //! The names that a call keeps among its remarks, for desks that don't know its caller or its former dispatchers.
 
+use bytes::Bytes;
 use harbor_bundle::{Instant, Mailbox, ResidentKey};
 use harbor_calls::{Call, Initials};
 
@@ -40,26 +41,16 @@ impl<S: Storage> Client<S> {
         Ok((known, answer))
     }
 
-    /// For a call that was shown before its name came, or under an earlier release. Any sealing of a word may lead to it.
+    /// For a call that was shown before its name came, or under an earlier release.
     pub(super) fn name_call(&mut self, call: &mut Call) -> Result<(), Error> {
-        let sealings =
-            || call.words.iter().flat_map(|(name, word)| word.sealed.iter().map(move |it| (*name, it)));
-        let has_ticket = sealings().any(|(_, it)| it.first() == Some(&harbor_bundle::Call::TICKETED));
-        if !has_ticket || !self.callers_names(call).is_empty() {
-            return Ok(());
-        }
-        let open = |(name, sealed): (_, &bytes::Bytes)| {
-            self.open_call(sealed).ok().filter(|it| name_of(it.id) == name)
-        };
-        let words = Vec::from_iter(sealings().filter_map(open).filter(|it| !it.is_nameless()));
-        for opened in
-            words.iter().filter(|word| words.iter().any(|it| it.id == word.id && it.text.name.is_none()))
-        {
-            if let Some(name) = self.identify_caller(opened)?.0.filter(|name| !name.is_empty())
-                && let Some(remark) = self.seal_remark(&Remark::Caller { word: opened.id, name })
+        let is_ticketed = |it: &Bytes| it.first() == Some(&harbor_bundle::Call::TICKETED);
+        for (name, word) in call.words.clone() {
+            if word.sealed.iter().any(is_ticketed)
+                && self.callers_names(call).is_empty()
+                && self.shown_word(name)?.is_some()
+                && let Some(opened) = self.open_word(name, &word).filter(|it| it.text.name.is_none())
             {
-                call.add_remark(remark);
-                break;
+                self.name_word(call, &opened)?;
             }
         }
         Ok(())

@@ -207,11 +207,7 @@ impl<S: Storage> Client<S> {
                 && call.unanswered().is_none()
                 && !call.is_known_as(word)
         };
-        self.send_to(now, desk, is_rest);
-    }
-
-    fn send_to(&mut self, now: Instant, desk: Mailbox, which: impl Fn(&OwnCall) -> bool) {
-        self.edit_calls(which, |client, call| {
+        self.edit_calls(is_rest, |client, call| {
             call.sealed.iter_mut().for_each(|sealed| sealed.envelope.to = desk);
             call.pursuit.is_asking = true;
             if !client.wants_sealing(call) {
@@ -299,7 +295,7 @@ impl<S: Storage> Client<S> {
         match word {
             ToCaller::Shown => {}
             ToCaller::ShownAlone => listed.into_iter().for_each(|desk| self.send_rest(now, id, desk)),
-            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt, None)?,
+            ToCaller::ShownUnnamed => self.repeat_name(listed, sealing)?,
             ToCaller::ShownAndGranted(grant) => {
                 sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?
             }
@@ -320,13 +316,6 @@ impl<S: Storage> Client<S> {
             client.note_marks(now, call, desk, &word);
             client.review_pursuit(now, call);
         });
-        // Only a sealing under the present key for calls leads that desk to the name that it has just been sent.
-        if let Some(desk) = listed.filter(|_| word == ToCaller::ShownUnnamed) {
-            let key = self.call_key();
-            let is_outdated =
-                |call: &OwnCall| call.sealed.as_ref().is_some_and(|it| Some(it.call_key) != key);
-            self.send_to(now, desk, |call| is_it(call) && call.pursuit.nonce.is_some() && is_outdated(call));
-        }
         Ok(said.iter().try_for_each(|said| self.show_reply(arrived, id, said))?)
     }
 

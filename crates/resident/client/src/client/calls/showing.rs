@@ -53,7 +53,9 @@ impl<S: Storage> Client<S> {
             self.sign_call(&mut kept.call, &opened);
             shown.push((name, self.show_word(now, &mut kept.call, &opened, (age, cause), caller)?));
         }
-        if known > 0 && self.plan.as_deref().is_some_and(|plan| kept.call.is_open(plan)) {
+        if known > 0
+            && (cause == Cause::Letter || self.plan.as_deref().is_some_and(|it| kept.call.is_open(it)))
+        {
             self.name_call(&mut kept.call)?;
         }
         let (me, mut forgetful) = (self.card().key, None);
