@@ -342,3 +342,18 @@ fn a_move_that_is_opened_again_hears_of_its_close_from_a_desk_that_learns_it_lat
     county.run_s(90);
     assert_eq!(county.stage(ana, "help"), Some(Stage::Closed));
 }
+
+#[test]
+fn a_restored_caller_has_every_word_and_mark_of_a_long_call() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    let words = Vec::from_iter((0..30).map(|number| format!("words {number}")));
+    words[..5].iter().for_each(|words| _ = county.call(ana, words));
+    let backup = county.back_up(ana);
+    words[5..].iter().for_each(|words| _ = county.call(ana, words));
+    words.iter().for_each(|words| county.mark(maria, words, Mark::Closed));
+    county.restore(ana, backup);
+    county.start(ana);
+    county.run_s(60);
+    let lines = county.own_lines(ana).into_iter().map(|line| (line.text.unwrap(), line.call.unwrap().stage));
+    assert_eq!(Vec::from_iter(lines), Vec::from_iter(words.into_iter().map(|words| (words, Stage::Closed))));
+}

@@ -3,6 +3,7 @@
 //! Her app asks when it enrols anew, or hears of a call that it doesn't know. Desks then return each as she sealed it,
 //! or as they have retold it, and the replies that it has had.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,7 +36,8 @@ impl<S: Storage> Client<S> {
         // Wall clocks alone can't make an open call too old for its caller to hear of.
         let counted = self.readings(now).counted;
         let age = |word: &Shown| if word.told.mark == Mark::Closed { now } else { counted } - word.sent;
-        let words = Vec::from_iter(self.words_from(to)?.into_iter().filter(|word| age(word) < MEMORY));
+        let mut words = self.whole_calls_from(to)?;
+        words.retain(|word| age(word) < MEMORY);
         if !has_forgotten {
             words.iter().for_each(|word| self.send_marks_to_caller(now, word));
             return Ok(());
@@ -66,6 +68,20 @@ impl<S: Storage> Client<S> {
             after.push((word, nonce));
         }
         Ok(())
+    }
+
+    /// Its latest words, with every other word of their calls. The oldest comes first.
+    fn whole_calls_from(&self, mailbox: Mailbox) -> Result<Vec<Shown>, Error> {
+        let (mut calls, mut words) = (BTreeSet::new(), Vec::new());
+        for latest in self.words_from(mailbox)? {
+            let call = self.call_for(name_of(latest.id), None)?;
+            for word in self.kept(call)?.call.words.into_keys().filter(|_| !calls.contains(&call)) {
+                words.extend(self.shown_word(word)?.filter(|it| it.mailbox == mailbox));
+            }
+            calls.insert(call);
+        }
+        words.sort_by_key(|word| word.sent);
+        Ok(words)
     }
 
     /// The keys for calls of this mailbox's latest words, but for this role's. A backup may be older than any of them.
