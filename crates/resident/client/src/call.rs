@@ -79,7 +79,7 @@ pub struct ShownCall {
     pub may_be_elsewhere: bool,
 }
 
-/// What every dispatcher knows of how a reply has fared. The greatest that any has heard of stands.
+/// What every dispatcher knows of how a reply has fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
     Sent,

@@ -159,6 +159,9 @@ pub struct Letter {
     pub proof: [u8; 16],
     pub label: Option<MessageId>,
     pub is_saved: bool,
+    /// It is a reply that has been written to a gateway, which may have it although it has not said so.
+    #[serde(deserialize_with = "if_stored")]
+    pub has_left: bool,
 }
 
 /// A dispatcher's record of one of a mailbox's tickets.
@@ -190,6 +193,12 @@ impl Calls {
         calls.has_earlier_records = Table::DeskCall.rows(keys).next().is_some();
         calls.desk_rows = Table::Word.rows(keys).chain(Table::Callers.rows(keys)).count();
         Ok(calls)
+    }
+}
+
+impl Letter {
+    pub fn may_be_known(&self) -> bool {
+        self.is_saved || self.has_left
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Syncing {
     pub doubted: BTreeMap<Name, Doubted>,
     /// Calls that lack their first word, each with the time at which all desks are asked for it.
     pub headless: BTreeMap<Name, Instant>,
+    /// Calls with a colleague's unconfirmed reply, each with the time at which the first of those expires.
+    pub awaited: BTreeMap<Name, Instant>,
     /// The calls whose callers have been asked for the rest.
     pub asked_for: BTreeSet<Name>,
 }
@@ -32,6 +34,7 @@ pub struct Doubted {
 
 impl Syncing {
     pub fn deadline(&self) -> Option<Instant> {
-        self.doubted.values().map(|it| it.until).chain(self.headless.values().copied()).min()
+        let calls = self.headless.values().chain(self.awaited.values()).copied();
+        self.doubted.values().map(|it| it.until).chain(calls).min()
     }
 }

@@ -179,6 +179,9 @@ pub enum Remark {
         by: Initials,
         name: String,
     },
+    /// The author of the reply with this nonce will say if it is confirmed. Earlier releases say neither.
+    Awaited([u8; 4]),
+    Confirmed([u8; 4]),
 }
 
 /// Replies sort in the order in which they were written.

@@ -150,8 +150,7 @@ fn a_restored_caller_regains_a_call_under_a_key_that_her_backup_never_had() {
 }
 
 #[test]
-#[should_panic(expected = "it looks sent")]
-fn known_issue_a_reply_expires_for_colleagues_while_its_authors_app_is_off() {
+fn a_reply_expires_for_colleagues_while_its_authors_app_is_off() {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();
     county.call(ana, "help");
     county.mark(maria, "help", Mark::Taken);
@@ -162,6 +161,48 @@ fn known_issue_a_reply_expires_for_colleagues_while_its_authors_app_is_off() {
     county.run_s(75 * 3600);
     county.start(dev);
     assert_eq!(states(&mut county, dev), [State::Expired], "it looks sent");
+}
+
+#[test]
+fn a_reply_that_is_confirmed_late_is_not_left_as_expired() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.reply(maria, "help", "a boat comes");
+    county.stop(ana);
+    county.reply(maria, "help", "walk");
+    [maria, pat].into_iter().for_each(|who| county.stop(who));
+    county.start(ana);
+    county.stop(ana);
+    county.gateways_ahead = Duration::from_secs(71 * 3600 + 3000);
+    county.apps[dev].wall_ahead = county.gateways_ahead;
+    county.stop(dev);
+    county.start(dev);
+    assert_eq!(states(&mut county, dev), [State::Colleagues; 2]);
+    county.run_s(700);
+    assert_eq!(states(&mut county, dev), [State::Colleagues, State::Expired]);
+    county.gateways_ahead = Duration::ZERO;
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(states(&mut county, dev), [State::Colleagues; 2]);
+}
+
+/// Her link drops before her gateway has said that it has the reply.
+#[test]
+fn colleagues_see_a_cancelled_reply_only_if_it_had_left() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    let (contact, content) = (county.shown(maria, "help").unwrap().contact, Content::Text("stay".into()));
+    let left = county.ask(maria, Command::Send { contact, label: Label::random(), content }).unwrap();
+    county.stop(maria);
+    county.open(maria);
+    let unsent = county.reply(maria, "help", "walk");
+    assert_eq!(county.replies(ana), ["stay"]);
+    [left, unsent].iter().for_each(|reply| cancel(&mut county, maria, reply));
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.thread(dev, "help"), ["help", "stay"]);
+    assert_eq!(states(&mut county, dev), [State::Cancelled]);
 }
 
 /// That release dated a reply by when it came.

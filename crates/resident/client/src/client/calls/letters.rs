@@ -34,10 +34,8 @@ impl<S: Storage> Client<S> {
         label: Option<MessageId>,
     ) -> u64 {
         let proof = proof_of(secret, &envelope);
-        self.keep_letter(
-            now,
-            Letter { proof, envelope, sent: self.readings(now).counted, label, is_saved: false },
-        );
+        let sent = self.readings(now).counted;
+        self.keep_letter(now, Letter { proof, envelope, sent, label, is_saved: false, has_left: false });
         row_of(proof)
     }
 
@@ -50,7 +48,12 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn submit_letter(&mut self, now: Instant, row: u64, Letter { envelope, sent, is_saved, .. }: Letter) {
+    fn submit_letter(&mut self, now: Instant, row: u64, mut letter: Letter) {
+        if letter.label.is_some() && self.link.is_attached() && !std::mem::replace(&mut letter.has_left, true)
+        {
+            self.records.put(Table::Letter, row, &letter);
+        }
+        let Letter { envelope, sent, is_saved, .. } = letter;
         self.calls.unsaved_letters.insert(envelope.id(), row);
         self.forget_release(envelope.id());
         let seen_at = self.caller_seen_at(now, envelope.to).ok().flatten();
@@ -92,7 +95,7 @@ impl<S: Storage> Client<S> {
         {
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplySaved { label }));
             self.records.put(Table::Letter, row, &Letter { is_saved: true, ..letter });
-            self.share_reply(now, row)?;
+            self.share_reply(now, row, Remark::Awaited)?;
         }
         Ok(())
     }
@@ -119,7 +122,9 @@ impl<S: Storage> Client<S> {
             self.calls.letters.pop_first();
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));
-            self.share_fate(now, row, Remark::Expired)?;
+            if letter.may_be_known() {
+                self.share_reply(now, row, Remark::Expired)?;
+            }
             self.forget_letter(row);
         }
         if self.calls.letters.is_empty() {
@@ -150,9 +155,7 @@ impl<S: Storage> Client<S> {
         if let Some(label) = letter.label {
             self.tell(CallEvent::ReplyDelivered { label });
         }
-        if !letter.is_saved {
-            self.share_reply(now, row)?;
-        }
+        self.share_reply(now, row, Remark::Confirmed)?;
         Ok(self.drop_letter(row)?)
     }
 

@@ -31,21 +31,24 @@ impl<S: Storage> Client<S> {
         !call.replies.is_empty() && self.seal_remark(remark).is_some_and(|it| call.replies.contains(&it))
     }
 
-    /// This app made it, and so need not read it.
-    pub(super) fn add_remark(&self, kept: &mut Kept, remark: &Remark) {
-        if let Some(sealed) = self.seal_remark(remark)
-            && kept.call.add_remark(sealed.clone())
-        {
-            kept.read.insert(print_of(&sealed));
-        }
+    /// This app made it, and so need not read it. False if there is no room for it.
+    pub(super) fn add_remark(&self, kept: &mut Kept, remark: &Remark) -> bool {
+        let added = self.seal_remark(remark).filter(|sealed| kept.call.add_remark(sealed.clone()));
+        kept.read.extend(added.as_deref().map(print_of));
+        added.is_some()
     }
 
-    /// Adds it to the call that has this word.
-    pub(super) fn remark(&mut self, now: Instant, word: CallId, remark: &Remark) -> Result<(), Error> {
+    /// Adds remarks to the call that has this word, with this dispatcher's name.
+    pub(super) fn remark(
+        &mut self,
+        now: Instant,
+        word: CallId,
+        add: impl FnOnce(&Self, &mut Kept),
+    ) -> Result<(), Error> {
         let mut kept = Kept { changed: now, ..self.kept(self.call_for(name_of(word), None)?)? };
         let before = kept.call.clone();
-        self.add_remark(&mut kept, remark);
-        self.own_name().inspect(|name| self.add_remark(&mut kept, name));
+        add(self, &mut kept);
+        self.own_name().inspect(|name| _ = self.add_remark(&mut kept, name));
         self.write_news(now, &kept, &before);
         self.tell_gateway_of(&kept);
         self.put_kept(&kept);
@@ -92,9 +95,12 @@ impl<S: Storage> Client<S> {
                 }
                 Remark::Dispatcher { .. } => {}
                 Remark::Late | Remark::Crossed { .. } => _ = kept.read.insert(print),
-                Remark::Said(_) | Remark::Retold { .. } | Remark::Unsaid(_) | Remark::Expired(_) => {
-                    has_replies = true
-                }
+                Remark::Said(_)
+                | Remark::Retold { .. }
+                | Remark::Unsaid(_)
+                | Remark::Expired(_)
+                | Remark::Awaited(_)
+                | Remark::Confirmed(_) => has_replies = true,
             }
         }
         if has_replies {

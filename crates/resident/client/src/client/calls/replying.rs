@@ -2,7 +2,7 @@
 //!
 //! Each reply has a random number, and lists its dispatcher's unconfirmed replies and the others' latest. So the caller can
 //! hold their places, with no count that a restore at either end could upset. It joins its call once a node has it, as
-//! until then it can be taken back.
+//! until then it can be taken back. One that a node may have joins it as cancelled.
 
 use harbor_bundle::{Class, Instant, Kind};
 
@@ -71,42 +71,39 @@ impl<S: Storage> Client<S> {
         Ok(replies)
     }
 
-    /// The letter in this row has left this device.
-    pub(super) fn share_reply(&mut self, now: Instant, letter: u64) -> Result<(), Error> {
-        match self.calls.replies.get(&letter).cloned() {
-            Some(reply) if !self.is_shared(&reply)? => self.remark(now, reply.word, &Remark::Said(reply)),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whoever has the reply in this letter must hear what has become of it.
-    pub(super) fn share_fate(
+    /// Tells the other dispatchers how the reply in this letter has fared, and its words if they lack them.
+    pub(super) fn share_reply(
         &mut self,
         now: Instant,
         letter: u64,
         fate: fn([u8; 4]) -> Remark,
     ) -> Result<(), Error> {
-        match self.calls.replies.get(&letter) {
-            Some(reply) if self.is_shared(reply)? => self.remark(now, reply.word, &fate(reply.nonce)),
-            _ => Ok(()),
-        }
+        let Some(reply) = self.calls.replies.get(&letter).cloned() else { return Ok(()) };
+        self.remark(now, reply.word, |client, kept| {
+            let is_shared = client.thread_of(&kept.call).iter().any(|entry| entry.goes_by(reply.nonce));
+            if is_shared || client.add_remark(kept, &Remark::Said(reply.clone())) {
+                client.add_remark(kept, &fate(reply.nonce));
+            }
+        })
     }
 
     /// Stops sending a reply. False if it is settled already.
     pub fn cancel_reply(&mut self, now: Instant, label: MessageId) -> Result<bool, Error> {
         let letter = self.reply_letters()?.into_iter().find(|(_, letter)| letter.label == Some(label));
-        let Some((row, Letter { is_saved, .. })) = letter else { return Ok(false) };
+        let Some((row, letter)) = letter else { return Ok(false) };
         if let Some(reply @ Reply { word, nonce, .. }) = self.calls.replies.get(&row).cloned()
             && let Some(shown) = self.shown_word(name_of(word))?
         {
             // Our later replies hold a place for it, and so may those of others who have heard of it.
             let others = [self.replies_to(&shown)?, self.unconfirmed_replies_to(&shown)?].concat();
-            if is_saved || others.iter().any(|other| other.rank > reply.rank) {
+            if letter.is_saved || others.iter().any(|other| other.rank > reply.rank) {
                 let unsaid = ToCaller::Unsaid { home: self.card().home, call: word, nonce };
                 self.write_to_caller(now, &shown, Kind::Emergency, &unsaid, None);
             }
         }
-        self.share_fate(now, row, Remark::Unsaid)?;
+        if letter.may_be_known() {
+            self.share_reply(now, row, Remark::Unsaid)?;
+        }
         self.drop_letter(row)?;
         self.events.push(Event::Cancelled { id: label });
         Ok(true)

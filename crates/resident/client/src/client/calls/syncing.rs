@@ -129,6 +129,9 @@ impl<S: Storage> Client<S> {
             self.calls.sync.headless.remove(&name);
             self.ask_caller_for_rest(name)?;
         }
+        for (name, _) in Vec::from_iter(self.calls.sync.awaited.extract_if(.., |_, at| *at <= now)) {
+            self.join(now, name, &Call::default(), Cause::Gateway)?;
+        }
         Ok(())
     }
 

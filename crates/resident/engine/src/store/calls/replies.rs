@@ -55,8 +55,11 @@ impl Store {
             Fate::Cancelled => State::Cancelled,
         };
         let line = self.reply_at(&caller, reply.pos)?;
+        let sql = "SELECT author IS NOT NULL FROM message WHERE id = ?";
+        let is_anothers = self.value(sql, [line.map(|(id, _)| id)])? == Some(true);
         let is_news = line.map_or(reply.is_new, |(_, old)| match old {
             State::Colleagues | State::Withheld => true,
+            State::Expired if is_anothers => true,
             // Its author's app knows more than that it was sent.
             State::Waiting | State::Saved | State::Expired => reply.fate == Fate::Cancelled,
             _ => false,
