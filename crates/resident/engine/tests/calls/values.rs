@@ -182,7 +182,7 @@ impl Shift {
 
 #[test]
 fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
-    for seed in seeds(&[4010]) {
+    for seed in seeds(&[4010, 20040]) {
         let mut shift = Shift::new(seed);
         for number in 0..STEPS {
             shift.step(number);

@@ -181,11 +181,13 @@ impl<S: Storage> Client<S> {
         }
         let mark = self.mark_of(&marks);
         if (mark, &marks) != (told.mark, &told.marks) {
-            let mut by = self.holders(&marks);
-            if mark == Mark::Closed && by.is_empty() {
-                let closers = marks.holders().filter(|&by| marks.only(by).mark() == mark);
-                by.extend(closers.map(|by| self.any_dispatcher(by)));
-            }
+            let by = match mark {
+                Mark::Closed => {
+                    let closers = marks.holders().filter(|&by| marks.only(by).mark() == mark);
+                    closers.map(|by| self.any_dispatcher(by)).collect()
+                }
+                Mark::New | Mark::Taken => self.holders(&marks),
+            };
             self.tell(CallEvent::Marked { call, mark, by, unix_s: marks.unix_s() });
             if is_by_others && mark == Mark::New && told.mark != Mark::New {
                 self.tell(CallEvent::PutBack { call });
