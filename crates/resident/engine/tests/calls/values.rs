@@ -4,8 +4,9 @@
 //! undoes a close or a cancellation, and one who is off the list adds nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use harbor_engine::api::{Base64, Command, Mark, Message, Stage, State};
+use harbor_engine::api::{Base64, Command, Content, Label, Mark, Message, Stage, State};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,6 +24,7 @@ struct Shift {
     callers: [usize; 2],
     recruits: Vec<&'static str>,
     backup: Option<(usize, Base64)>,
+    callers_backups: BTreeMap<usize, Base64>,
     /// Each with the name that it gave. All words differ, and so do all replies.
     words: BTreeMap<String, Option<String>>,
     /// Each with the latest word that its author had from that caller, and its author's name.
@@ -40,7 +42,7 @@ impl Shift {
         let callers = [ana, county.settle("Ben", HILL)];
         let (rng, dispatchers, recruits) =
             (ChaCha8Rng::seed_from_u64(seed), vec![maria, dev, pat], vec!["Tom", "Uma"]);
-        let (backup, words, replies, cancelled, marked, closed) = Default::default();
+        let (backup, callers_backups, words, replies, cancelled, marked, closed) = Default::default();
         Self {
             county,
             rng,
@@ -48,12 +50,54 @@ impl Shift {
             callers,
             recruits,
             backup,
+            callers_backups,
             words,
             replies,
             cancelled,
             marked,
             closed,
         }
+    }
+
+    /// A gateway loses its power, a link drops under a reply, or a caller is backed up or restored.
+    fn fault(&mut self, number: usize) {
+        let Self { county, rng, .. } = self;
+        let (who, caller) = (*self.dispatchers.choose(rng).unwrap(), *self.callers.choose(rng).unwrap());
+        let (fault, gateway) = (rng.random_range(0..16), rng.random_range(0..3));
+        println!("fault {fault}, {}, {}, gateway {gateway}", county.apps[who].name, county.apps[caller].name);
+        match fault {
+            0 => {
+                county.kill_node(gateway);
+                county.run_s(*[1, 30, 200].choose(rng).unwrap());
+                county.start_node(gateway);
+                county.run_s(40);
+            }
+            1 | 2 => {
+                county.go(who, gateway);
+                let Some(call) = county.log(who).pop() else { return };
+                let latest = lines(county, who, call.text.as_deref().unwrap());
+                let latest = latest.into_iter().rfind(|line| line.call.is_some()).unwrap().text.unwrap();
+                let words = format!("dropped reply {number}");
+                let (contact, content) = (call.contact, Content::Text(words.clone()));
+                county
+                    .ask::<Message>(who, Command::Send { contact, label: Label::random(), content })
+                    .unwrap();
+                county.run(Duration::from_millis(rng.random_range(0..8)));
+                county.leave(who);
+                self.replies.insert(words, (latest, county.apps[who].name));
+            }
+            3 | 4 => {
+                // What no node has saved is lost with her device.
+                county.go(caller, gateway);
+                county.run_s(5);
+                match self.callers_backups.remove(&caller) {
+                    Some(backup) => county.restore(caller, backup),
+                    None => _ = self.callers_backups.insert(caller, county.back_up(caller)),
+                }
+            }
+            _ => {}
+        }
+        self.county.run_s(2);
     }
 
     fn step(&mut self, number: usize) {
@@ -178,17 +222,47 @@ impl Shift {
             }
         }
     }
+
+    /// A caller has each reply once. Every desk with her call has it too, unless a restore has kept it back at its author's.
+    fn check_callers(&mut self) {
+        let county = &mut self.county;
+        for caller in self.callers {
+            let replies = county.replies(caller);
+            for (reply, (word, author)) in self.replies.iter().filter(|(reply, _)| replies.contains(reply)) {
+                assert_eq!(replies.iter().filter(|it| *it == reply).count(), 1, "{reply}");
+                let mut states = BTreeMap::new();
+                for &who in &self.dispatchers {
+                    if county.shown(who, word).is_some() {
+                        let line =
+                            lines(county, who, word).into_iter().find(|it| it.text.as_ref() == Some(reply));
+                        states.insert(county.apps[who].name, line.map(|it| it.state));
+                    }
+                }
+                let is_shared = states.get(author).copied().flatten().is_some_and(|it| it != State::Withheld);
+                assert!(!is_shared || states.values().all(Option::is_some), "{reply}: {states:?}");
+            }
+        }
+    }
+}
+
+fn play(seed: u64, has_faults: bool) {
+    let mut shift = Shift::new(seed);
+    for number in 0..STEPS {
+        has_faults.then(|| shift.fault(number));
+        shift.step(number);
+        shift.check();
+    }
+    shift.check_that_all_have_the_names();
+    shift.check();
+    shift.check_callers();
 }
 
 #[test]
 fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
-    for seed in seeds(&[4010, 20040]) {
-        let mut shift = Shift::new(seed);
-        for number in 0..STEPS {
-            shift.step(number);
-            shift.check();
-        }
-        shift.check_that_all_have_the_names();
-        shift.check();
-    }
+    seeds(&[4010, 20040]).for_each(|seed| play(seed, false));
+}
+
+#[test]
+fn that_holds_through_power_cuts_dropped_links_and_restored_callers() {
+    seeds(&[]).for_each(|seed| play(seed, true));
 }
