@@ -4,7 +4,7 @@
 //! Both apps keep hashes of the check for good, so it must not let a thief test a guess at an erased text. It is a tag of
 //! the body under the key that is to seal it, which both apps delete. Only an envelope under another key has to state it.
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Class, Instant};
 
 use super::Client;
 use crate::seal::{Key, Print};
@@ -35,10 +35,19 @@ impl<S: Storage> Client<S> {
     pub(super) fn name_draft(&mut self, now: Instant, handle: u32, draft: &Draft) -> Result<Naming, Error> {
         let count = self.book.read(&self.records, handle, |known| known.sending.count)?;
         let (wall, is_first) = (self.wall(now), self.starts.are_first);
+        let mut may_pass_others = false;
+        for serial in self.outbox.drafts_for(handle).filter(|_| draft.body.class == Class::Emergency) {
+            may_pass_others |= self.in_group(serial)?.is_some();
+        }
         // Two lives that go on from one snapshot of memory draw the same secrets.
         let mut random = || self.random.draw().tag(b"start", &wire::encode(&(now, wall, draft.id)));
-        let start = || if is_first { Start::first() } else { Start::new(random()) };
-        let naming = self.starts.by_handle.entry(handle).or_insert_with(start).name_draft(count);
+        let naming = if may_pass_others {
+            // Within a start, a lower mark proves a lower number.
+            Start::new(random()).name_draft(count)
+        } else {
+            let start = || if is_first { Start::first() } else { Start::new(random()) };
+            self.starts.by_handle.entry(handle).or_insert_with(start).name_draft(count)
+        };
         let check = if self.outbox.unnumbered(handle).next().is_some() {
             // Its number is not yet known, and so nor is the key that will be deleted.
             Check { print: Print::of(&random()), ratchet: None }

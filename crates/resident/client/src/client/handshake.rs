@@ -151,10 +151,14 @@ impl<S: Storage> Client<S> {
         their_handle: u32,
         offer: &Offer,
     ) -> Result<(), Stop> {
+        let ((stamp, last_print), print) = (conversation.inbox.offer, Print::of(&offer.public));
         if conversation.contact.trust == Trust::Blocked {
+            // They get no answer, but nothing more is sealed under a key that they may have lost.
+            if offer.stamp > stamp && offer.restore.is_some_and(|it| conversation.inbox.restore != Some(it)) {
+                conversation.sending.ratchet = None;
+            }
             return Err(Discard::Blocked.into());
         }
-        let ((stamp, last_print), print) = (conversation.inbox.offer, Print::of(&offer.public));
         // To answer it would delete the ratchets of later offers, and one of those may be in use.
         if offer.stamp <= stamp {
             if print != last_print {

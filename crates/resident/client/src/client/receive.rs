@@ -149,13 +149,14 @@ impl<S: Storage> Client<S> {
         }
         let mut loan = self.book.lend(&self.records, handle)?;
         let told = |it: &Conversation| (it.contact.card.home, it.contact.is_walk_up);
-        let before = told(&loan.conversation);
+        let (before, had_ratchet) = (told(&loan.conversation), loan.conversation.sending.ratchet.is_some());
         let result = self.receive_as(introduced, &mut loan.conversation, incoming);
         if told(&loan.conversation) != before {
             self.events.push(Event::Contact(loan.conversation.contact.clone()));
         }
         let owes_offer = Self::hear_after_restore(incoming.now, &mut loan.conversation);
-        let has_changed = matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate)));
+        let has_changed = matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate)))
+            || had_ratchet != loan.conversation.sending.ratchet.is_some();
         self.book.take_back(loan, owes_offer || has_changed);
         result
     }

@@ -56,6 +56,7 @@ impl<S: Storage> Client<S> {
         let (from, entry) = (conversation.contact.card.key, *entry);
         let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
         self.remember(conversation, &message.fingerprints)?;
+        let is_restored = entry.come.restored_at.is_some_and(|at| !conversation.inbox.log.knows_restore(at));
         for change in self.enter(conversation, &message, &extras.aside.withdrawn) {
             let Change::Shown(pos) = change else {
                 self.tell_of_line(conversation, incoming, &entry, change)?;
@@ -79,7 +80,12 @@ impl<S: Storage> Client<S> {
         {
             self.spend_key(incoming.now, conversation, number, Some(unused), opened.header.branch())?;
         }
-        Ok(self.take_news(conversation, incoming, &extras)?)
+        self.take_news(conversation, incoming, &extras)?;
+        // The offer that tells of their restore may be lost. The answer to ours says whether they have our key.
+        if is_restored && conversation.sending.ratchet.is_some() && conversation.sending.offer.is_none() {
+            self.offer(incoming.now, conversation, true);
+        }
+        Ok(())
     }
 
     /// `rest` follows the time of writing, and is left as the body.

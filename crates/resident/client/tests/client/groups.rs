@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbor_bundle::Class;
-use harbor_bundle::app::{Outlook, Refusal};
+use harbor_bundle::app::{Outlook, Refusal, ToApp};
 use harbor_client::{
     Body, Draft, Error, Event, Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup,
     MOST_MEMBERS, Member, MessageId, Part, Post, Trust,
@@ -657,4 +657,36 @@ fn known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change() {
     world.post(A, "hello").unwrap();
     world.calm(10);
     assert_eq!(world.listed(B), [A, B, C], "he learns that she took it");
+}
+
+#[test]
+fn posts_that_emergencies_have_passed_keep_their_order_in_any_order_of_arrival() -> Result<(), Error> {
+    for seed in 0..200 {
+        let (mut world, rng) = (World::with_group(2, 2), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        world.outlook = if rng.random() { crate::world::BUSY } else { Outlook::Fast };
+        world.move_to(A, None);
+        ["post 1", "post 2"].into_iter().try_for_each(|text| world.post(A, text))?;
+        for text in ["help 1", "help 2"] {
+            world.send_as(A, B, Class::Emergency, text, Draft::DEFAULT_LIFETIME);
+        }
+        world.at[A] = Some(crate::world::HOME);
+        world.apps[A].handle_link_opened();
+        // The engine holds the posts' admissions back.
+        let mut held = Vec::new();
+        while let answers @ [_, ..] = &world.step(A)[..] {
+            for answer in answers.iter().cloned() {
+                match answer {
+                    ToApp::Admitted { .. } if held.len() < 2 => held.push(answer),
+                    _ => world.tell(A, answer),
+                }
+            }
+        }
+        held.into_iter().for_each(|answer| world.tell(A, answer));
+        world.send(A, B, "later");
+        world.air.shuffle(rng);
+        world.flush();
+        assert_eq!(world.screen(B, A), ["help 1", "help 2", "post 1", "post 2", "later"], "seed {seed}");
+        assert_eq!(world.dividers(B), 0, "seed {seed}");
+    }
+    Ok(())
 }

@@ -294,3 +294,28 @@ fn a_roster_of_each_version_opens() {
         assert_eq!(shown(&world).len(), usize::from(is_shown), "{piece}");
     }
 }
+
+#[test]
+fn mail_for_a_restored_app_opens_with_no_timer_though_the_word_of_its_restore_was_discarded_or_lost() {
+    for is_blocked in [true, false] {
+        let mut world = World::friends();
+        let backup = world.backup(A);
+        // A week on, a receipt brings a ratchet that the backup lacks.
+        world.wait(secs(8 * 86_400));
+        world.send(B, A, "before");
+        world.flush();
+        is_blocked.then(|| set_trust(&mut world, Trust::Blocked));
+        world.restore(A, backup, true);
+        if is_blocked {
+            world.flush();
+            set_trust(&mut world, Trust::Accepted);
+        } else {
+            world.take_air();
+            world.send(A, B, "I have a new phone");
+            world.flush();
+        }
+        let id = world.send(B, A, "after");
+        world.flush();
+        assert!(world.is_delivered(B, id), "{is_blocked}");
+    }
+}
