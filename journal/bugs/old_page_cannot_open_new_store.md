@@ -10,6 +10,7 @@
 
 **Tests.** `a walk-up page keeps its call where the gateway's own page could not start` in `phones/visits.test.js`. The tester's script opens no private tab, so it still fails. It could pass only if we erased her store.
 
-**What failed.** Nothing else was tried.
+**What failed.** The gateway's page would start under another origin, which has another store. A host name gets only instructions, and its plan gives no second port. So the same address was tried in its IPv6 form, `http://[::ffff:7f00:1]`, against a real gateway of 0.4.0. Chromium did not connect on a network with no IPv6, as a gateway's Wi-Fi is.
+To set her store aside would leave it to a page that knows nothing of it, and to speak version 4 would put a second client in every phone's first load. `known_issue_a_walk_up_page_offers_a_way_to_call_at_a_gateway_of_0_4_0` shows what is left.
 
 **Cost.** None is known.

@@ -20,3 +20,6 @@ as browsers take a worker from no address but the site's own, and check no hash.
 | A small worker that imports the real one | It is a file too, and can be as empty |
 | `updateViaCache: "all"` | It rests on the host's cache headers, and browsers pass the cache by after a day |
 | A second registration that no visit updates | The app's address would have to change, and the next visit would empty that one too |
+
+**Why no page can cure it.** At each visit the browser fetches the worker's address, past the worker itself. An empty file is a valid worker, and takes over once the app is closed. Until then the page can only register another of the site's scripts, and here none is whole.
+From then on, the browser runs none of our code with no internet. Only the upload can prevent it, by writing each file under another name and renaming it.

@@ -35,3 +35,15 @@ with a node, sealed to the identity, is the same thing. The text opens once she 
 | To undo the fix | A saved text would be lost in silence, which is worse than a line that needs both a restore and a forger |
 
 **Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).
+
+## A second try at the proof
+
+A model tried to refute it, and failed. Let a thief have Ben's backup and a recording of all traffic, with every node's disk. In one story Ben has read the text. In the other he has not, and restores that backup while Ana is away. Ben then has nothing that the thief lacks, as his reading adds only later bytes to the recording.
+So a rule that opens the text for Ben opens it for the thief, after both apps have deleted its key.
+
+| way round | why it is none |
+| --- | --- |
+| Ben leaves each new ratchet in his roster, and replaces it as he reads | The thief has the earlier roster, and the backup opens it |
+| A node keeps a share of the key, and deletes it on the receipt | It rests forward secrecy on that node, which the threat model doesn't trust |
+| Keys that Ben punctures, so that an old state opens all later texts | The backup is such a state, so it opens every text since |
+| A passphrase that is not in the backup | That is a second secret which never changes, and so has no forward secrecy either |

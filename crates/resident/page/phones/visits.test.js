@@ -321,6 +321,15 @@ test("a walk-up page keeps its call where the gateway's own page could not start
   await callAt("desk", "The dyke has gone");
 });
 
+test("known_issue_a_walk_up_page_offers_a_way_to_call_at_a_gateway_of_0_4_0", { todo: true }, async () => {
+  const { ana } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.page.addInitScript(outdate, 4);
+  await ana.page.reload();
+  await ana.isTold(/private tab|of different versions/);
+  assert.equal(await ana.page.getByText("open this address in a private tab").count(), 0);
+});
+
 test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region", { todo: true }, async () => {
   const { ana } = await resident("walk-up phone");
   await ana.isTold(/at quay/);

@@ -1,0 +1,12 @@
+# A browser can erase a phone's identity and messages
+
+**Open.** It was listed by the models that wrote the page.
+
+**How it shows.** Safari erases a site's data after 7 days of use without a visit, a private tab does when it closes, and any browser may when the phone is full.
+
+**What the page does.** Before an identity is made, the prepared app asks to be put on the Home Screen. At each start with an identity it asks for persistent storage, which browsers offer only over https, and so not to a walk-up page. It notices an erasure while it runs, and says so. Both kinds can save a backup.
+
+**Why no page can do more.** Take two phones. One had an identity, and its browser has erased all of the origin's data. The other never had one. The page gets the same code, the same empty stores and the same answers from a gateway on both, and only the first may have the keys.
+So the keys must come from outside the browser's storage, which leaves the resident or the network. From the resident, that is a file or a secret, which is the backup. From the network with no secret of hers, the second phone could ask for them too.
+
+**Test.** `known_issue_an_identity_outlasts_a_browser_that_erases_its_storage`, in `phones/visits.test.js`.
