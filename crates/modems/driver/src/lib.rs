@@ -5,11 +5,13 @@
 //! | --- | --- |
 //! | `modem` | The thread, whose timers are finer than an async runtime's |
 //! | `port` | Opens a serial port, a socket or an SPI board |
+//! | `acquaintance` | What is known of a modem from one opening to the next |
 //! | `serial_names` | Finds a USB modem under a new number |
 //! | `device` | Joins a driver to what was opened |
 //! | `duty_file` | The record of airtime spent, on disk |
 //! | `recorder` | Writes that, and outlasts a disk that hangs |
 
+mod acquaintance;
 mod device;
 mod duty_file;
 mod modem;
@@ -17,6 +19,7 @@ mod port;
 mod recorder;
 mod serial_names;
 
+pub use acquaintance::Acquaintance;
 pub use device::{Device, over_stream};
 pub use duty_file::DutyFile;
 pub use modem::{Modem, Notice, ask_for_real_time};

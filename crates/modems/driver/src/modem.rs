@@ -7,18 +7,21 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
 use harbor_modem::{Fault, Gate, GateOutput, Hearing, ModemCommand, ModemEvent, Past, Reception, Record};
-use harbor_region::{Channel, Port};
+use harbor_region::Channel;
 use rustix::event::{PollFd, PollFlags};
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
 
-use crate::DutyFile;
+use crate::acquaintance::Proof;
 use crate::port::{self, Opened};
 use crate::recorder::{Failure, Recorder};
-use crate::serial_names::SerialNames;
+use crate::{Acquaintance, DutyFile};
 
-const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+/// Each attachment is charged for its frames. So the pause grows while they end within the second time, with no sign of a modem.
+const REOPEN_PAUSE: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+const BRIEF_LIFE: Duration = Duration::from_secs(25);
 /// How long a connection must last before it is used, once an earlier one has been lost.
 const PROBATION: Duration = Duration::from_millis(1500);
 /// How long a stop waits for the last record of duty. Without it, the one before still holds.
@@ -32,6 +35,8 @@ pub enum Notice {
     Malformed(u64),
     /// The modem can't be used, and is about to be opened again.
     Failed(Fault),
+    /// The modem is in use. What is wrong with it, until the air shows otherwise.
+    Standing(Option<String>),
     /// How the writing of a record of duty went.
     Recorded(io::Result<()>),
     /// Whether the allowance is low, for one window, as the airtime spent before this start is unknown.
@@ -66,7 +71,7 @@ impl Modem {
     /// Without a file, the duty limit holds only for as long as this lives.
     pub fn spawn(
         channel: Channel,
-        port: Port,
+        port: impl Into<Acquaintance>,
         mut duty_file: Option<DutyFile>,
         tell: impl FnMut(Notice) + Send + 'static,
     ) -> io::Result<Self> {
@@ -74,21 +79,24 @@ impl Modem {
             (UnixStream::pair()?, mpsc::channel(), mpsc::channel());
         ringer.set_nonblocking(true)?;
         let bell = Bell(sender, Arc::new(ringer));
-        let own_bell = bell.clone();
+        let (own_bell, acquaintance): (_, Acquaintance) = (bell.clone(), port.into());
         std::thread::Builder::new().name("modem".into()).spawn(move || {
             let (_stopping, started): (Sender<()>, _) = (stopping, std::time::Instant::now());
-            let past = duty_file.as_mut().map_or(Past::Recorded(Record::default()), |file| file.read(&port));
+            let past = duty_file
+                .as_mut()
+                .map_or(Past::Recorded(Record::default()), |file| file.read(acquaintance.port()));
             let runner = Runner {
                 started,
                 gate: Gate::new(Instant::ZERO + started.elapsed(), &channel, past),
                 channel,
-                port,
-                serial_names: SerialNames::default(),
+                acquaintance,
                 hearing: Hearing::default(),
                 probation: Duration::ZERO,
                 opened: None,
                 reopen_at: Instant::ZERO,
-                is_attached: false,
+                reopen_pause: REOPEN_PAUSE,
+                attached_at: None,
+                has_proof: false,
                 recorder: Recorder::new(duty_file),
                 bell: own_bell,
                 tell: Box::new(tell),
@@ -122,14 +130,16 @@ pub fn ask_for_real_time() {
 struct Runner {
     started: std::time::Instant,
     channel: Channel,
-    port: Port,
-    serial_names: SerialNames,
+    acquaintance: Acquaintance,
     gate: Gate,
     hearing: Hearing,
     opened: Option<Opened>,
     reopen_at: Instant,
     probation: Duration,
-    is_attached: bool,
+    reopen_pause: Backoff,
+    attached_at: Option<Instant>,
+    /// Since then it has heard a frame, or shown that one has left.
+    has_proof: bool,
     recorder: Recorder,
     bell: Bell,
     tell: Box<dyn FnMut(Notice) + Send>,
@@ -191,8 +201,10 @@ impl Runner {
                 count => (self.tell)(Notice::Malformed(count)),
             },
             None if self.reopen_at <= now => {
-                self.opened =
-                    Some(port::open(now, &self.channel, &self.port, &mut self.serial_names, self.probation)?)
+                let (port, mut names) =
+                    (self.acquaintance.port(), self.acquaintance.known().serial_names.clone());
+                self.opened = Some(port::open(now, &self.channel, port, &mut names, self.probation)?);
+                self.acquaintance.known().serial_names = names;
             }
             _ => {}
         }
@@ -201,13 +213,28 @@ impl Runner {
             // What the driver learnt before a fault still counts.
             let mut outcome = opened.device.drive(now);
             let driver = opened.device.driver();
+            let (mut is_news, mut has_heard) = (false, false);
             while let Some(event) = driver.poll_event() {
                 if let Err(deaf) = self.hearing.handle_event(now, &event) {
                     driver.restart();
                     outcome = Err(deaf.into());
                 }
-                self.is_attached |= event == ModemEvent::Attached;
+                if event == ModemEvent::Attached {
+                    (self.attached_at, self.has_proof, is_news) =
+                        (Some(Instant::ZERO + self.started.elapsed()), false, true);
+                }
+                has_heard |= matches!(event, ModemEvent::Heard(_));
                 self.gate.handle_event(Instant::ZERO + self.started.elapsed(), event);
+            }
+            for (proof, _) in
+                [(Proof::Heard, has_heard), (Proof::Sent, driver.has_sent())].into_iter().filter(|it| it.1)
+            {
+                self.has_proof = true;
+                is_news |= self.acquaintance.known().prove(proof);
+            }
+            if is_news {
+                let standing = self.acquaintance.known().standing();
+                (self.tell)(Notice::Standing(standing));
             }
             driver
                 .take_reception()
@@ -250,9 +277,16 @@ impl Runner {
 
     fn fail(&mut self, fault: Fault) {
         let now = self.now();
-        (self.opened, self.reopen_at) = (None, now + REOPEN_PAUSE);
+        let is_fruitless = self.attached_at.is_some_and(|at| now - at < BRIEF_LIFE && !self.has_proof);
+        let pause = if is_fruitless { self.reopen_pause.wait() } else { REOPEN_PAUSE.wait() };
+        (self.opened, self.reopen_at) = (None, now + pause);
+        self.acquaintance.known().note(&fault);
         (self.tell)(Notice::Failed(fault));
-        if std::mem::take(&mut self.is_attached) {
+        if self.attached_at.take().is_some() {
+            match is_fruitless {
+                true => _ = self.reopen_pause.fail(),
+                false => self.reopen_pause.reset(),
+            }
             self.probation = PROBATION;
             self.gate.handle_event(now, ModemEvent::Detached);
         }

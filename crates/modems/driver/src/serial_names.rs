@@ -6,6 +6,7 @@ use std::{fs, io};
 /// Here udev names each USB serial device after its maker and serial number.
 const BY_ID: &str = "/dev/serial/by-id";
 
+#[derive(Clone)]
 pub(crate) struct SerialNames {
     by_id: PathBuf,
     /// The name there of the device that was last opened.

@@ -192,3 +192,18 @@ fn a_server_that_keeps_hanging_up_is_given_no_frames_to_charge() {
     let _working = listener.accept().unwrap();
     assert_eq!(Vec::from_iter(is_attached.take(4)), [false, false, false, true]);
 }
+
+#[test]
+fn a_server_that_hangs_up_late_is_tried_ever_less_often() {
+    let (listener, (sender, news)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let port = Port::Tcp(listener.local_addr().unwrap().to_string());
+    let _modem = Modem::spawn(Site::new().channel, port, None, move |news| _ = sender.send(news)).unwrap();
+    let mut connection = listener.accept().unwrap();
+    for least_s in [1, 2, 4] {
+        while !matches!(news.recv_timeout(PATIENCE).unwrap(), Notice::Event(ModemEvent::Attached)) {}
+        let hung_up_at = std::time::Instant::now();
+        drop(connection);
+        connection = listener.accept().unwrap();
+        assert!(hung_up_at.elapsed() >= Duration::from_secs(least_s));
+    }
+}

@@ -42,6 +42,7 @@ pub(crate) struct Outbox {
     bytes: Vec<u8>,
     pub events: VecDeque<ModemEvent>,
     pub reception: Option<Reception>,
+    pub has_sent: bool,
 }
 
 impl Outbox {
@@ -108,6 +109,10 @@ impl Driver for Host {
 
     fn restart(&mut self) {
         self.protocol.restart(&mut self.out);
+    }
+
+    fn has_sent(&self) -> bool {
+        self.out.has_sent
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -210,7 +210,7 @@ impl Protocol for MeshCore {
                 if succeeded == 0 {
                     return Err(restart(out, KissError::TransmitFailed));
                 }
-                self.sending_until = None;
+                (self.sending_until, out.has_sent) = (None, true);
                 self.handle_end(now, frame.data.len() + 3);
                 out.events.push_back(ModemEvent::Left);
             }

@@ -202,6 +202,7 @@ impl Protocol for RNode {
             (AIRTIME_STATISTICS, &[high, low, ..]) => {
                 self.unproven_since.take_if(|_| [high, low] != [0, 0]);
                 let sent = self.departures.handle_airtime(now, u16::from_be_bytes([high, low]));
+                out.has_sent |= !sent.is_zero();
                 let late = self.stragglers.handle_sent(now, sent);
                 out.events.extend((!late.is_zero()).then_some(ModemEvent::SentLate(late)));
             }

@@ -87,6 +87,7 @@ impl Protocol for Tnc {
             ACKMODE => {
                 // Frames leave in order, so this also covers any whose reports were lost.
                 let place = self.unsent.iter().position(|unsent| frame.data == unsent.0.to_be_bytes()[..]);
+                out.has_sent |= place.is_some();
                 self.report_left(place.map_or(0, |place| place + 1), out);
             }
             _ => {}

@@ -25,6 +25,9 @@ pub trait Driver {
     /// Restarts a device that opening it again would not. The driver is then closed.
     fn restart(&mut self) {}
 
+    /// Whether the device itself has shown that a frame has left. A `Left` may be only an estimate.
+    fn has_sent(&self) -> bool;
+
     fn deadline(&self) -> Option<Instant>;
 
     fn poll_event(&mut self) -> Option<ModemEvent>;

@@ -51,6 +51,7 @@ pub struct Sx1262<B> {
     gain_reset_at: Instant,
     events: VecDeque<ModemEvent>,
     reception: Option<Reception>,
+    has_sent: bool,
 }
 
 impl<B: Board> Sx1262<B> {
@@ -78,6 +79,7 @@ impl<B: Board> Sx1262<B> {
             gain_reset_at: now + GAIN_RESET_EVERY,
             events: [ModemEvent::Attached].into(),
             reception: None,
+            has_sent: false,
         })
     }
 
@@ -99,6 +101,7 @@ impl<B: Board> Sx1262<B> {
             if has(irq::TX_DONE) {
                 self.chip.listen()?;
                 self.events.push_back(ModemEvent::Left);
+                self.has_sent = true;
                 self.set_clear(now);
             }
             return Ok(());
@@ -222,6 +225,10 @@ impl<B: Board> Driver for Sx1262<B> {
             return Err(ReceiverFault::NeverClear.into());
         }
         Ok(self.chip.board.flush()?)
+    }
+
+    fn has_sent(&self) -> bool {
+        self.has_sent
     }
 
     fn deadline(&self) -> Option<Instant> {

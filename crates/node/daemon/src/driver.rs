@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp};
+use harbor_driver::Acquaintance;
 use harbor_modem::{ModemEvent, Spec};
 use harbor_region::ChannelId;
 use harbor_stack::{Adoption, AppConnection, Input, LinkStatus, Output, Stack};
@@ -212,7 +213,7 @@ impl Daemon {
         daemon.setup.offered_plan().into_iter().for_each(|plan| daemon.handle_input(plan));
         match later {
             Some(setup) => daemon.take_up(setup),
-            None => daemon.open_modems(),
+            None => daemon.open_modems(&[]),
         }
         daemon.node.restore_alerts(daemon.uptime.now(), &alerts);
         harbor_system::release_freed_memory();
@@ -451,7 +452,8 @@ impl Daemon {
         let is_new_plan = !Arc::ptr_eq(&old.plan, &self.setup.plan);
         if is_new_plan || old.modems != self.setup.modems {
             // Channels may have new numbers, so nothing said under the old ones may reach the new plan.
-            self.modems.clear();
+            let known = std::mem::take(&mut self.modems).into_values().map(|it| it.acquaintance.clone());
+            let known = Vec::from_iter(known);
             while let Ok(input) = self.prompt.1.try_recv() {
                 self.handle_input(input);
             }
@@ -464,16 +466,18 @@ impl Daemon {
                 self.handle_input(self.setup.signed_plan(false));
             }
             self.drive();
-            self.open_modems();
+            self.open_modems(&known);
         }
         self.setup.offered_plan().into_iter().for_each(|plan| self.handle_input(plan));
         harbor_system::release_freed_memory();
         tracing::info!(serial = self.setup.plan.serial, "reloaded");
     }
 
-    fn open_modems(&mut self) {
+    fn open_modems(&mut self, known: &[Acquaintance]) {
         for (&id, modem) in &self.setup.modems {
             let (channel, inputs) = (&self.setup.plan.region.channels[id.index()], self.prompt.0.clone());
+            let known = known.iter().find(|it| *it.port() == modem.port).cloned();
+            let modem = (modem, known.unwrap_or_else(|| modem.port.clone().into()));
             self.modems.insert(
                 id,
                 ModemHandle::spawn(&self.setup.config, id, channel, modem, inputs, &self.problems),

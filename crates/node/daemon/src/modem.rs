@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use harbor_driver::{DutyFile, Notice};
-use harbor_modem::{ModemCommand, ModemEvent, ReceiverFault};
+use harbor_driver::{Acquaintance, DutyFile, Notice};
+use harbor_modem::{ModemCommand, ModemEvent};
 use harbor_region::{Channel, ChannelId, Plan, Wiring};
 use harbor_stack::Input;
 use tokio::sync::mpsc;
@@ -23,6 +23,7 @@ pub(crate) struct ModemHandle {
     /// `None` if its thread could not be started.
     modem: Option<harbor_driver::Modem>,
     task: JoinHandle<()>,
+    pub acquaintance: Acquaintance,
 }
 
 impl ModemHandle {
@@ -30,7 +31,7 @@ impl ModemHandle {
         config: &Config,
         id: ChannelId,
         channel: &Channel,
-        modem: &Modem,
+        (modem, acquaintance): (&Modem, Acquaintance),
         inputs: mpsc::Sender<Input>,
         problems: &Problems,
     ) -> Self {
@@ -39,9 +40,13 @@ impl ModemHandle {
         let duty_file = DutyFile::new(&config.data, &config.key, channel);
         let tell = move |news| _ = sender.blocking_send(news);
         let modem =
-            harbor_driver::Modem::spawn(modem.tuned(channel), modem.port.clone(), Some(duty_file), tell);
+            harbor_driver::Modem::spawn(modem.tuned(channel), acquaintance.clone(), Some(duty_file), tell);
         let modem = modem.map_err(|error| concerns[0].raise(error)).ok();
-        Self { modem, task: tokio::spawn(pass_on(id, channel.name.clone(), news, inputs, concerns)) }
+        Self {
+            modem,
+            acquaintance,
+            task: tokio::spawn(pass_on(id, channel.name.clone(), news, inputs, concerns)),
+        }
     }
 
     pub fn command(&self, command: ModemCommand) {
@@ -64,17 +69,12 @@ async fn pass_on(
     inputs: mpsc::Sender<Input>,
     [modem, duty, allowance]: [Concern; 3],
 ) {
-    // It stands through the reset that it causes, until a frame is heard.
-    let mut unproven: Option<ReceiverFault> = None;
     while let Some(news) = news.recv().await {
         // Sending fails only when the node is stopping.
         match news {
             Notice::Event(event) => {
                 if event == ModemEvent::Attached {
                     tracing::info!(channel, "modem attached");
-                    unproven.map_or_else(|| modem.clear(), |fault| modem.raise(fault));
-                } else if matches!(event, ModemEvent::Heard(_)) && unproven.take().is_some() {
-                    modem.clear();
                 }
                 let _ = inputs.send(Input::Modem(id, event)).await;
             }
@@ -83,10 +83,9 @@ async fn pass_on(
                     let _ = inputs.send(Input::Malformed("modem_framing")).await;
                 }
             }
-            Notice::Failed(fault) => {
-                unproven = fault.downcast_ref().copied().or(unproven);
-                modem.raise(fault);
-            }
+            Notice::Failed(fault) => modem.raise(fault),
+            Notice::Standing(Some(cause)) => modem.raise(cause),
+            Notice::Standing(None) => modem.clear(),
             Notice::Recorded(Ok(())) => duty.clear(),
             Notice::Recorded(Err(error)) => duty.raise(error),
             Notice::InDoubt(true) => allowance.raise(
