@@ -134,6 +134,8 @@ pub enum Event {
     RecalledBlock {
         from: ResidentKey,
         span: Range<Instant>,
+        /// Otherwise a later roster has said that there was none then, which takes those labels back.
+        holds: bool,
     },
     /// Messages that were sent before a shown one have not come yet. There may be 65,536 of them.
     Pending {

@@ -82,10 +82,11 @@ impl<S: Storage> Client<S> {
         };
         let news = past.without(&known);
         if news != PastBlocks::default() {
-            let tell = |span: &Range<Instant>| Event::RecalledBlock { from, span: span.clone() };
+            let tell = |span: &Range<Instant>| Event::RecalledBlock { from, span: span.clone(), holds: true };
             self.events.staged.extend(news.spans.iter().map(tell));
             let recalled = self.recalled_blocks(&from)?.then(news).latest();
             self.records.put(Table::RecalledBlocks, row_of(&from), &recalled);
+            self.book.newly_named.extend(self.book.handle_of(&from));
         }
         Ok(())
     }
@@ -109,15 +110,16 @@ impl<S: Storage> Client<S> {
         self.set_trust(now, &contact.card.key, trust)?;
         self.records.put(Table::BlockStamp, handle.into(), &stamp);
         let wall = Instant::ZERO + Duration::from_millis(stamp);
-        match (contact.trust == Trust::Blocked, entry.is_blocked) {
-            (true, false) => self.backdate_unblock(handle, wall),
-            (false, true) => {
-                let span = wall..self.wall(now).max(wall) + Lifetime::LONGEST.duration();
-                self.events.push(Event::RecalledBlock { from: contact.card.key, span });
-                self.amend_latest_block(handle, |block| block.began.wall = block.began.wall.min(wall))
-            }
-            _ => Ok(()),
+        if (contact.trust == Trust::Blocked) == entry.is_blocked {
+            return Ok(());
         }
+        let span = wall..self.wall(now).max(wall) + Lifetime::LONGEST.duration();
+        self.events.push(Event::RecalledBlock { from: contact.card.key, span, holds: entry.is_blocked });
+        if !entry.is_blocked {
+            return self.backdate_unblock(handle, wall);
+        }
+        self.doubt_block(handle)?;
+        self.amend_latest_block(handle, |block| block.began.wall = block.began.wall.min(wall))
     }
 
     fn amend_latest_block(&mut self, handle: u32, amend: impl FnOnce(&mut Block)) -> Result<(), Error> {
@@ -141,7 +143,7 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    /// For a contact who is blocked as the app is restored.
+    /// For a block from a backup or a roster, which a later roster may lift.
     pub(super) fn doubt_block(&mut self, handle: u32) -> Result<(), Error> {
         self.records.put(Table::BlockedInBackup, handle.into(), &self.blocked(handle)?.len());
         Ok(())

@@ -85,7 +85,7 @@ pub enum Table {
     ReplacedBy,
     /// By handle, a stamp that rises with each block and unblock.
     BlockStamp,
-    /// By handle, how many discarded messages the latest restore's backup had.
+    /// By handle, how many messages had been discarded when a backup or a roster brought a block back.
     BlockedInBackup,
     /// By the start of a contact's key, the blocks that only a roster has told of.
     RecalledBlocks,

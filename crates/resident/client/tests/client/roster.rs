@@ -268,6 +268,7 @@ fn a_block_that_began_and_ended_since_the_backup_still_holds_for_what_was_writte
         set_trust(&mut world, Trust::Accepted);
         world.wait(secs(3600));
         world.send(A, B, "after");
+        world.restart(B);
         for _ in 0..1 + usize::from(is_contact) {
             world.restore(B, backup.clone(), is_told);
         }
@@ -318,4 +319,25 @@ fn mail_for_a_restored_app_opens_with_no_timer_though_the_word_of_its_restore_wa
         world.flush();
         assert!(world.is_delivered(B, id), "{is_blocked}");
     }
+}
+
+#[test]
+fn what_an_old_rosters_block_discards_before_a_later_roster_lifts_it_is_shown_when_it_comes_again() {
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    let rosters = [Trust::Blocked, Trust::Accepted].map(|trust| {
+        set_trust(&mut world, trust);
+        world.restart(B);
+        world.deposits.clone()
+    });
+    world.deposits.clear();
+    world.restore(B, backup, true);
+    world.wait(secs(600));
+    world.send(A, B, "after it");
+    for roster in rosters {
+        world.deposits = roster;
+        world.restart(B);
+        world.calm(2);
+    }
+    assert_eq!(shown(&world), [b"after it"]);
 }

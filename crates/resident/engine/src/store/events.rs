@@ -68,21 +68,14 @@ impl Store {
                 self.fill(id, body, Some(*age))
             }
             Event::MayBeFromBlock { from, pos } => {
-                let sql = "UPDATE message SET may_be_from_block = 1,
-                    state = iif(state = 'received' AND NOT (is_emergency OR is_agreement), 'folded', state)
-                    WHERE contact = ? AND pos = ?";
-                self.run(sql, (hex::encode(from.0), pos.cast_signed()))
+                self.label_from_block(from, pos.cast_signed(), true, revisions)
             }
-            Event::RecalledBlock { from, span } => {
-                let sql = "SELECT pos FROM message WHERE contact = ? AND state = 'received' AND NOT may_be_from_block
-                    AND written_at_ms BETWEEN ? AND ?";
+            Event::RecalledBlock { from, span, holds } => {
+                let sql = "SELECT pos FROM message WHERE contact = ? AND state IN ('received', 'folded')
+                    AND may_be_from_block != ? AND written_at_ms BETWEEN ? AND ?";
                 let [start, end] = [span.start, span.end].map(|it| (it.as_micros() / 1000).cast_signed());
-                for pos in self.rows(sql, (hex::encode(from.0), start, end), |row| row.get::<_, i64>(0))? {
-                    let pos = pos.cast_unsigned();
-                    self.put(from, Place::Theirs { pos }, State::Received, revisions.take())?;
-                    self.record(&Event::MayBeFromBlock { from: *from, pos }, revisions)?;
-                }
-                Ok(())
+                let positions = self.rows(sql, (hex::encode(from.0), holds, start, end), |row| row.get(0))?;
+                positions.into_iter().try_for_each(|pos| self.label_from_block(from, pos, *holds, revisions))
             }
             Event::Pending { from, positions } => {
                 self.open_gap(from, positions.clone(), self.kind_of_gap(from)?, revisions)
@@ -152,6 +145,20 @@ impl Store {
             | Event::Outlook { .. }
             | Event::GatewayFailing => Ok(()),
         }
+    }
+
+    fn label_from_block(
+        &self,
+        from: &ResidentKey,
+        pos: i64,
+        is_labelled: bool,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let sql = "UPDATE message SET may_be_from_block = ?3, revision = ?4, state = CASE
+                WHEN state NOT IN ('received', 'folded') THEN state
+                WHEN ?3 AND NOT (is_emergency OR is_agreement) THEN 'folded' ELSE 'received' END
+            WHERE contact = ?1 AND pos = ?2";
+        self.run(sql, (hex::encode(from.0), pos, is_labelled, revisions.take()))
     }
 
     /// One restore shows in many ways.

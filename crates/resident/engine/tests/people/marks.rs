@@ -198,7 +198,7 @@ fn a_name_is_only_the_line_before_a_card_whatever_ends_the_lines() {
 }
 
 /// Her home and its mirror have the roster, and are off while she is restored at Ben's gateway, where he writes.
-fn before_the_roster_comes() -> County {
+fn before_the_roster_comes(is_lifted: bool) -> County {
     let mut street = street();
     street.know(ANA, &[BEN]);
     street.know(BEN, &[ANA]);
@@ -207,6 +207,8 @@ fn before_the_roster_comes() -> County {
     let backup = street.back_up(ANA);
     street.kill_node(HILL);
     street.order(ANA, Command::SetTrust { contact: "Ben".into(), trust: Trust::Blocked });
+    street.run_s(60);
+    is_lifted.then(|| street.order(ANA, Command::Unblock { contact: "Ben".into() }));
     street.run_s(60);
     street.restore(ANA, backup);
     [HALL, QUAY].into_iter().for_each(|node| street.kill_node(node));
@@ -220,7 +222,7 @@ fn before_the_roster_comes() -> County {
 
 #[test]
 fn what_was_shown_before_a_slow_roster_told_of_its_senders_block_is_folded_then() {
-    let mut street = before_the_roster_comes();
+    let mut street = before_the_roster_comes(false);
     [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
     street.run_s(300);
     assert_eq!(street.look_at(ANA, "Ben").trust, Trust::Blocked);
@@ -229,7 +231,16 @@ fn what_was_shown_before_a_slow_roster_told_of_its_senders_block_is_folded_then(
 }
 
 #[test]
+fn a_slow_roster_leaves_what_he_wrote_after_the_block_unfolded() {
+    let mut street = before_the_roster_comes(true);
+    [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
+    street.run_s(300);
+    assert_eq!(street.has_read(ANA).len(), 2);
+    assert!(street.lines_with(ANA, "Ben").iter().all(|it| !it.may_be_from_block));
+}
+
+#[test]
 #[should_panic(expected = "it is shown")]
 fn known_issue_a_block_holds_after_a_restore_while_its_roster_is_out_of_reach() {
-    assert_eq!(before_the_roster_comes().has_read(ANA), ["Hello"], "it is shown");
+    assert_eq!(before_the_roster_comes(false).has_read(ANA), ["Hello"], "it is shown");
 }
