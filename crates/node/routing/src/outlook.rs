@@ -230,13 +230,12 @@ impl Router {
             .max_by_key(|loss| loss.at)
     }
 
-    /// When it was last found down, or any one neighbour lost it and has yet to find it again.
-    pub fn last_doubt_of(&self, node: NodeId) -> Option<Due> {
+    /// When a neighbour last lost this node, of those that have yet to find it again. One is no proof that it is down.
+    pub fn missed_since(&self, node: NodeId) -> Option<Due> {
         let Topology { graph, links, .. } = &self.topology;
         let ports = graph.ports_of(node).iter();
         let hops = ports.flat_map(|&to| graph.neighbours(to).map(move |from| Hop { from, to }));
-        let accused = hops.filter_map(|hop| Some(Due(links.get(hop)?.down_since()?)));
-        accused.chain(self.last_loss_of(node).map(|loss| loss.at)).max()
+        hops.filter_map(|hop| Some(Due(links.get(hop)?.down_since()?))).max()
     }
 
     /// The nodes that would hold such a bundle before its target, as things stand.

@@ -14,6 +14,8 @@ use crate::context::Context;
 const QUIET_TIME: Duration = Duration::from_secs(90);
 /// Both ways, and each with a second try at every hop.
 const CROSSINGS: u32 = 4;
+/// On busy air a relay is often missed for a while, and still has the note.
+const MISSED_TIME: Duration = Duration::from_secs(240);
 const LOOK_GAP: Duration = Duration::from_secs(15);
 
 /// The latest note on one way to a gateway.
@@ -45,8 +47,13 @@ impl Sent {
             (self.relays, self.here_at) = (cx.routes.relays(cx.now, self.journey), cx.now);
             return false;
         }
-        let left_at = Some(Due::at(self.here_at));
-        let has_lost_relay = self.relays.iter().any(|&relay| cx.routes.last_doubt_of(relay) >= left_at);
+        let (relays, missed) = (
+            cx.routes.relays(cx.now, self.journey),
+            Due::at(self.here_at)..Due::at(cx.now).minus(MISSED_TIME),
+        );
+        let mut avoided = self.relays.iter().filter(|relay| !relays.contains(relay));
+        let has_lost_relay =
+            avoided.any(|&relay| cx.routes.missed_since(relay).is_some_and(|at| missed.contains(&at)));
         let Journey { target, sealed_bytes, .. } = self.journey;
         let crossing = cx.routes.estimate(cx.now, target, Lane::UrgentReceipt, sealed_bytes);
         let is_overdue = |(quiet_since, crossing): (Instant, Duration)| {
