@@ -256,3 +256,24 @@ fn known_issue_no_mail_of_trial_303038_waits_beside_its_links() {
     let verdict = Trial::draw(303_038).with(&[Harsh::SlowLinks]).script().check_waits();
     verdict.unwrap_or_else(|failure| panic!("{failure}"));
 }
+
+/// Bob has come to node 0, and his mail for his home waits at node 1 behind Cai's. He is there before it, or their link is.
+#[test]
+fn mail_that_waits_for_the_air_reaches_a_reader_whom_a_link_reaches() {
+    for link_is_late in [false, true] {
+        let mut story = Story::new([3, 2], &[(0, 1, WIFI)], &[&[1, 3], &[1, 2]]);
+        (story.region.channels[1].rate_bps, story.region.channels[1].duty) = (400, 1.0);
+        story.crowd = vec![1, 2];
+        story.go(5, BOB, 0);
+        if link_is_late {
+            story.outage(0, [30, 100]);
+        }
+        (0..24).for_each(|_| _ = story.send(20, [ResidentId(3), ResidentId(4)], 1000));
+        story.send(90, [ANN, BOB], 100);
+        let history = story.play(HOUR_S, &["unshown=0"]).history;
+        let shown =
+            history.iter().find(|it| matches!(&it.what, What::Shown { place, .. } if place.to == BOB));
+        let at_s = shown.unwrap().at.as_secs();
+        assert!(at_s < 115, "it is shown at {at_s} s, with {link_is_late}");
+    }
+}

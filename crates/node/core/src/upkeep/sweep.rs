@@ -183,7 +183,12 @@ impl Sweep {
                 cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(false));
             }
         } else if is_waiting && round.has_new_routes {
-            whereabouts.look_past_window(cx, key, entry);
+            // A link may have come up to its reader, or a disk that had no room for a spare may have recovered.
+            if detours::passes_claimant(cx, key, entry) {
+                detours::serve_those_near(cx, key, entry);
+            } else {
+                whereabouts.look_past_window(cx, key, entry);
+            }
         } else if entry.place == Place::Mailbox
             && (has_news && round.arrivals.contains(&entry.to)
                 || round.has_new_routes && !entry.marks.has_detoured())

@@ -85,11 +85,18 @@ pub fn can_go_home<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
         && !is_barred(cx, entry, home)
 }
 
-/// Whether it is on its way to a node that IP doesn't reach, although someone who may own it is attached here.
-pub fn passes_claimant<D>(cx: &Context<D>, entry: &Entry) -> bool {
-    entry.role == Role::Transit
-        && cx.directory.claimants(entry.to).any(|claimant| claimant.app.is_some())
-        && !cx.routes.reaches(entry.course.target)
+/// Whether it is on its way to a node that IP doesn't reach, although someone who may own it is attached here, or is within
+/// reach of IP while it is about to take the air.
+pub fn passes_claimant<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    if entry.role == Role::Note || entry.marks.has_detoured() || cx.routes.reaches(entry.course.target) {
+        return false;
+    }
+    let claimants = Vec::from_iter(cx.directory.claimants(entry.to));
+    entry.role == Role::Transit && claimants.iter().any(|it| it.app.is_some())
+        || claimants.iter().any(|it| it.app.is_some() || it.at != cx.me && is_near(cx, entry, it.at)) && {
+            let journey = journey(cx, key, entry);
+            cx.routes.route(cx.now, journey).is_some_and(|step| cx.routes.graph().is_metered(step.hop.from))
+        }
 }
 
 /// Sends a spare of a bundle that is refused, passing or astray, once, to each claimant whom IP reaches elsewhere than at its target.
