@@ -26,20 +26,22 @@ pub(super) struct Editions {
 }
 
 impl Editions {
-    /// Leaves one edition in `place`, with the records of all that are this owner's, and opens it.
-    pub fn open(place: PathBuf, owner: &str) -> anyhow::Result<(Self, FileDisk)> {
+    /// Leaves one edition in `place`, with the records of all that are this owner's, and opens it. The owner goes by
+    /// the first of its names from now on.
+    pub fn open(place: PathBuf, names: [&str; 2]) -> anyhow::Result<(Self, FileDisk)> {
         if fs::create_dir(&place).is_ok() {
             harbor_lasting::sync_name(&place)?;
         }
         let handle = File::open(&place)?;
         handle.try_lock()?;
         let count_of = |folder: &Path| {
-            let count = folder.file_name()?.to_str()?.strip_prefix(owner)?.split('-').nth(1);
+            let name = folder.file_name()?.to_str()?;
+            let count = names.iter().find_map(|owner| name.strip_prefix(owner))?.split('-').nth(1);
             count.map_or(Some(0), |count| u64::from_str_radix(count, 16).ok())
         };
         let folders = fs::read_dir(&place)?.flatten().map(|entry| entry.path()).filter(|it| it.is_dir());
         let mut found = BTreeSet::from_iter(folders.map(|folder| (count_of(&folder), folder)));
-        let (owner, salt) = (owner.into(), getrandom::u64()?);
+        let (owner, salt) = (names[0].into(), getrandom::u64()?);
         let mut editions = Self { place, _place: handle, owner, count: 0, salt, inherited: None };
         let mut disk = match found.last().cloned() {
             Some((Some(count), latest)) => {
@@ -50,6 +52,10 @@ impl Editions {
             _ => open_log(&editions.path())?,
         };
         let others = Vec::from_iter(found.iter().filter(|it| it.0.is_some()).map(|it| it.1.as_path()));
+        // The former name may come from a key that is about to be renewed.
+        if editions.inherited.as_ref().is_some_and(|it| !it.to_string_lossy().contains(names[0])) {
+            editions.renew(&mut disk)?;
+        }
         if !others.is_empty() {
             editions.renew(&mut disk)?;
             // The backup that brought them has the data folder too, and they may be what has filled the disk.
@@ -114,7 +120,8 @@ mod tests {
 
     impl Life {
         fn begin(place: &Path, owner: &str) -> anyhow::Result<Self> {
-            let ((editions, disk), mut found) = (Editions::open(place.into(), owner)?, BTreeSet::new());
+            let ((editions, disk), mut found) =
+                (Editions::open(place.into(), [owner, "former"])?, BTreeSet::new());
             let config = Config { quota_bytes: 1 << 20, seed: editions.salt };
             let store = Store::open(disk, config, |_, record| assert!(found.insert(record.to_vec())))?;
             Ok(Self(editions, store, found))
@@ -138,6 +145,15 @@ mod tests {
         let site = tempfile::tempdir()?;
         Life::begin(site.path(), "key")?.save("one")?;
         assert!(!files_in(&Life::begin(site.path(), "key")?.0.path()).is_empty());
+        Ok(())
+    }
+
+    #[test]
+    fn a_log_under_its_owners_former_name_is_taken_up_and_renamed() -> anyhow::Result<()> {
+        let site = tempfile::tempdir()?;
+        Life::begin(site.path(), "former")?.save("one")?;
+        let life = Life::begin(site.path(), "key")?;
+        assert!(life.2.len() == 1 && life.0.path().to_string_lossy().contains("/key-"));
         Ok(())
     }
 

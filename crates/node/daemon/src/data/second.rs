@@ -43,8 +43,8 @@ pub(crate) struct Second {
 struct Keeper {
     data: PathBuf,
     key: PathBuf,
-    /// It comes from the node's public key, so a new node in an old one's place takes none of its mail.
-    name: String,
+    /// Its name, and the one that 0.5.0 gave it. A new node in an old one's place takes none of its mail.
+    names: [String; 2],
     quota_bytes: u64,
     letters: Receiver<Bytes>,
     events: Events,
@@ -56,10 +56,14 @@ struct Keeper {
 impl Second {
     pub fn spawn(setup: &Setup, events: Events, problems: &Problems) -> std::io::Result<Self> {
         let (sender, letters) = sync_channel(QUEUED_LETTERS);
+        // A node's key may be renewed. Its name and its region's gossip key stay.
+        let mut owner = blake3::Hasher::new_derive_key("harbor second folder 1");
+        owner.update(setup.keys.gossip()).update(setup.plan.region.node(setup.id).name.as_bytes());
         let keeper = Keeper {
             data: setup.config.data.clone(),
             key: setup.config.key.clone(),
-            name: blake3::hash(&setup.keys.public().0).to_hex()[..16].into(),
+            names: [owner.finalize(), blake3::hash(&setup.keys.public().0)]
+                .map(|it| it.to_hex()[..16].into()),
             quota_bytes: setup.plan.region.node(setup.id).storage_bytes,
             letters,
             events,
@@ -139,7 +143,7 @@ impl Keeper {
     fn open(&self) -> anyhow::Result<(Editions, FileDisk)> {
         let place = choose(&self.data, &Outpost::of(&self.key))
             .context("no place on a disk takes writes, outside the data folder")?;
-        Editions::open(place, &self.name)
+        Editions::open(place, self.names.each_ref().map(String::as_str))
     }
 }
 
