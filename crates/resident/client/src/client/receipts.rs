@@ -22,6 +22,8 @@ use crate::{Discard, Error, Event, Purpose, Storage};
 const FAST_AGE: Duration = Duration::from_secs(2);
 /// With a shorter wait than this the radios have time to spare, and nothing is gained by holding back.
 const CALM_WAIT: Duration = Duration::from_secs(30);
+/// On such radios a duplicate of this age has outlived its receipt, and the next may be eight hours away.
+const CROSSING: Duration = Duration::from_secs(3600);
 /// The app may go offline for good at any time, and then a held receipt is never sent.
 const LONGEST_HOLD: Duration = Duration::from_secs(20 * 60);
 /// A phone that was opened a moment ago is soon closed, so a hold is at most this many times the stay so far.
@@ -111,7 +113,9 @@ impl<S: Storage> Client<S> {
         let has_time = (hold.expiry - now) / SAFETY_FACTOR > hold.travelled();
         let path = match outlook {
             Outlook::Fast => Path::Fast,
-            Outlook::Slow { .. } if has_time => Path::Queued,
+            Outlook::Slow { wait, .. } if has_time && (wait >= CALM_WAIT || hold.travelled() < CROSSING) => {
+                Path::Queued
+            }
             _ => Path::Slow,
         };
         self.send_receipts(conversation, path);

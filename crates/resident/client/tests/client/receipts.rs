@@ -186,3 +186,20 @@ fn on_the_radios_a_receipt_is_sent_again_for_the_second_duplicate() {
     world.flush();
     assert!(receipts == [1, 0, 1] && world.is_delivered(A, id));
 }
+
+#[test]
+fn on_idle_radios_a_duplicate_that_is_hours_old_gets_a_receipt() {
+    let mut world = World::friends();
+    world.outlook = Outlook::Slow { wait: secs(5), is_last_mile: false };
+    let id = world.send(A, B, "hello");
+    let parcel = world.take_one();
+    for wait_s in [60, 7200] {
+        world.take_air();
+        world.wait(secs(wait_s));
+        world.take_air();
+        world.hand(B, &parcel);
+        world.wait(secs(60));
+    }
+    world.flush();
+    assert!(world.is_delivered(A, id));
+}
