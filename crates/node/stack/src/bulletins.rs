@@ -268,13 +268,20 @@ impl Bulletins {
 }
 
 impl<D: Disk> crate::Stack<D> {
-    /// The records of all live alerts, if those have changed. The driver keeps them apart from the store.
+    /// The records of all live alerts and of the plan that vouches for them, if those have changed. The driver keeps
+    /// them apart from the store.
     pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
         std::mem::take(&mut self.bulletins.have_alerts_changed).then_some(())?;
-        let records = self.bulletins.spread.get_mut().alerts(now).map(|(alert, ages)| {
-            encode(&Record::Alert { signed: alert.bytes().clone(), age_s: ages.least.as_secs() as u32 })
-        });
-        Some(records.collect())
+        let spread = self.bulletins.spread.get_mut();
+        let mut records = Vec::from_iter(spread.alerts(now).map(|(alert, ages)| Record::Alert {
+            signed: alert.bytes().clone(),
+            age_s: ages.least.as_secs() as u32,
+        }));
+        // The driver keeps its own copy of a plan only once it has taken that up.
+        if let Some(signed) = spread.held_plans().pop().filter(|_| !records.is_empty()) {
+            records.push(Record::Plan { delta: harbor_region::delta::between(None, &signed).into() });
+        }
+        Some(records.iter().map(encode).collect())
     }
 
     /// Takes them in at a start, once the node has its newest plan.

@@ -24,11 +24,11 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
         return Err(excess.error(format!("an alert may have at most {MOST_INFOS} <info> blocks")));
     }
     let read = |info: Element| {
-        let (places, mut shapes) = areas(info)?;
+        let mut area = areas(info)?;
         if is_cancellation {
             // A point, such as an earthquake's, is no part of an area.
-            shapes.retain(|shape| !matches!(shape, Shape::Circle { km: 0.0, .. }));
-            return Ok(Info { places, shapes, ..Info::default() });
+            area.shapes.retain(|shape| !shape.is_point());
+            return Ok(area);
         }
         let time = |name| info.child(name).map(Element::unix_s).transpose();
         let [paragraphs, captions] = words(info)?;
@@ -40,8 +40,7 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
             captions,
             effective_s: time("effective")?,
             expires_s: time("expires")?,
-            places,
-            shapes,
+            ..area
         })
     };
     alert.children("info").map(read).collect()
@@ -74,11 +73,13 @@ fn entry<'m, 'k, K: ?Sized, V>(
     &mut map[place].1
 }
 
-fn areas(info: Element) -> Result<(Vec<String>, Vec<Shape>), FileError> {
-    let (mut places, mut shapes, mut is_drawn) = (Vec::new(), Vec::new(), true);
+/// A block with nothing but its areas.
+fn areas(info: Element) -> Result<Info, FileError> {
+    let (mut places, mut codes, mut shapes, mut is_drawn) = (Vec::new(), Vec::new(), Vec::new(), true);
     for area in info.children("area") {
-        let codes = area.children("geocode").filter_map(|code| code.child("value"));
-        places.extend(area.children("areaDesc").chain(codes).map(Element::text));
+        let values = || area.children("geocode").filter_map(|code| code.child("value"));
+        places.extend(area.children("areaDesc").chain(values()).map(Element::text));
+        codes.extend(values().map(Element::text));
         let before = shapes.len();
         for shape in area.children("polygon").map(polygon).chain(area.children("circle").map(circle)) {
             shapes.push(shape?);
@@ -86,7 +87,7 @@ fn areas(info: Element) -> Result<(Vec<String>, Vec<Shape>), FileError> {
         is_drawn &= shapes.len() > before;
     }
     shapes.retain(|_| is_drawn);
-    Ok((places, shapes))
+    Ok(Info { places, codes, shapes, ..Info::default() })
 }
 
 /// A block's words, and then the names of its areas.

@@ -50,6 +50,8 @@ pub struct Info {
     pub expires_s: Option<i64>,
     /// Its areas' descriptions and codes.
     pub places: Vec<String>,
+    /// Those codes alone.
+    pub codes: Vec<String>,
     /// Empty if it gives any of its area only by a name or a code.
     pub shapes: Vec<Shape>,
 }
@@ -59,6 +61,12 @@ pub struct Info {
 pub enum Shape {
     Circle { centre: [f64; 2], km: f64 },
     Polygon(Vec<[f64; 2]>),
+}
+
+impl Shape {
+    pub fn is_point(&self) -> bool {
+        matches!(self, Self::Circle { km: 0.0, .. })
+    }
 }
 
 impl Message {

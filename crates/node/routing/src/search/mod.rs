@@ -132,7 +132,8 @@ impl Class {
         let is_refused_receipt = lane == Lane::UrgentReceipt && !shunned_by_receipts.is_empty();
         let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
         let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
-        let timed_bytes = if lane == Lane::Bulk { sealed_bytes.next_multiple_of(step) } else { 0 };
+        let rounded = sealed_bytes.checked_next_multiple_of(step).unwrap_or(u32::MAX);
+        let timed_bytes = if lane == Lane::Bulk { rounded } else { 0 };
         Self { tier: Tier::of(lane), terms, fits, timed_bytes, is_refused_receipt }
     }
 }

@@ -68,12 +68,18 @@ fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
     Change::Keep(alert.id, record)
 }
 
+/// The Unix times at which the plan was signed, and at which this node had it. It may have been published long after.
+struct Departure {
+    signed_s: u64,
+    heard_s: Option<u32>,
+}
+
 pub struct Alerts {
     ledger: Ledger<Held>,
     /// The keys whose alerts hold, each with how much of its two allowances was in use at some time.
     keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
-    /// Those of them that the plan has left out, and the Unix time at which it did.
-    left: BTreeMap<ResidentKey, u64>,
+    /// Those of them that the plan has left out.
+    left: BTreeMap<ResidentKey, Departure>,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
 }
@@ -93,7 +99,13 @@ impl Alerts {
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
         let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
         self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
-        self.left = self.keys.keys().filter_map(|&key| Some((key, plan.alerter_left_s(&key.0)?))).collect();
+        let mut before = std::mem::take(&mut self.left);
+        let departure = |&key: &ResidentKey| {
+            let signed_s = plan.alerter_left_s(&key.0)?;
+            Some((key, Departure { signed_s, heard_s: before.remove(&key).and_then(|it| it.heard_s) }))
+        };
+        self.left = self.keys.keys().filter_map(departure).collect();
+        changes.extend(before.keys().map(|key| Change::Forget(BulletinId::of(&key.0))));
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
         self.review();
@@ -109,11 +121,25 @@ impl Alerts {
         self.keys.contains_key(alerter) && !self.left.contains_key(alerter)
     }
 
-    /// A node that has missed a plan may take a new warning from someone whom that has left out.
+    pub fn date_departures(&mut self, unix_s: u32, changes: &mut VecDeque<Change>) {
+        for (key, departure) in self.left.iter_mut().filter(|(_, it)| it.heard_s.is_none()) {
+            departure.heard_s = Some(unix_s);
+            let record = Record::Departure { key: key.0, unix_s };
+            changes.push_back(Change::Keep(record.id(), record));
+        }
+    }
+
+    /// False unless the plan has left that key out.
+    pub fn recall_departure(&mut self, key: ResidentKey, unix_s: u32) -> bool {
+        self.left.get_mut(&key).map(|it| it.heard_s = Some(unix_s)).is_some()
+    }
+
+    /// A node that has missed a plan may take a new warning from someone whom that has left out. Only one that had the
+    /// plan by then can tell that from a warning which came before the plan was published.
     pub fn is_begun_too_late(&self, alert: &Signed) -> bool {
         let is_late =
-            self.left.get(&alert.thread.key).is_some_and(|&left_s| left_s <= alert.thread.begun_s.into());
-        is_late && alert.alert().warning.is_some()
+            |it: &Departure| it.signed_s.max(it.heard_s.unwrap_or(0).into()) <= alert.thread.begun_s.into();
+        self.left.get(&alert.thread.key).is_some_and(is_late) && alert.alert().warning.is_some()
     }
 
     pub fn open(&self, bytes: Bytes) -> Result<Signed, Rejection> {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_alert::Signed;
-use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
+use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
 use harbor_region::delta::{self, Base};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,11 @@ pub enum Record {
         signed: Bytes,
         age_s: u32,
         lead_s: u32,
+    },
+    /// What this node's wall clock read when it first had a plan that left this alerter out.
+    Departure {
+        key: [u8; 32],
+        unix_s: u32,
     },
 }
 
@@ -109,6 +114,11 @@ impl Shelf {
         None
     }
 
+    /// Lets those of these that were kept back be fetched again, as a neighbour may now hold them to be live.
+    pub fn reconsider(&mut self, ids: &[BulletinId]) {
+        self.early.retain(|(it, _)| !ids.contains(&it.id));
+    }
+
     /// One of those that can no longer sound.
     pub fn poll_passed(&mut self) -> Option<Bulletin> {
         let place = self.early.iter().position(|(it, _)| self.alerts.has_passed(it))?;
@@ -143,6 +153,7 @@ impl Shelf {
         let id = bulletin.id;
         let taken = match bulletin.unpack().ok_or(Rejection::Damaged)? {
             Content::Alert(bytes) => {
+                self.date_departures(now);
                 self.alerts.open(bytes).and_then(|signed| match self.alerts.is_begun_too_late(&signed) {
                     true => Err(Rejection::Stale),
                     false => self.take_alert(now, signed, bulletin),
@@ -180,6 +191,13 @@ impl Shelf {
         Ok(step)
     }
 
+    pub fn date_departures(&mut self, now: Instant) {
+        // A record that waits for the driver's plan may have the date.
+        if let Some(unix_s) = self.clocks.own_s(now).filter(|_| self.undecided.is_empty()) {
+            self.alerts.date_departures(unix_s, &mut self.changes);
+        }
+    }
+
     /// Takes its alerters from this plan.
     pub fn follow(&mut self, plan: &Plan) {
         self.alerts.follow(plan, &mut self.changes);
@@ -200,6 +218,9 @@ impl Shelf {
             Record::Alert { signed, age_s } => (signed, *age_s, None),
             Record::AlertAndLead { signed, age_s, lead_s } => (signed, *age_s, Some(*lead_s)),
             Record::Plan { delta } => return self.plans.keep(delta, &mut self.changes),
+            Record::Departure { key, unix_s } => {
+                return self.alerts.recall_departure(ResidentKey(*key), *unix_s);
+            }
         };
         self.alerts.open(signed.clone()).is_ok_and(|signed| {
             let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()));
@@ -211,7 +232,7 @@ impl Shelf {
     pub fn held_plans(&self) -> Vec<Bytes> {
         let recorded = self.undecided.iter().filter_map(|record| match record {
             Record::Plan { delta } => delta::apply(Base { serial: 0, signed: &[] }, delta),
-            Record::Alert { .. } | Record::AlertAndLead { .. } => None,
+            Record::Alert { .. } | Record::AlertAndLead { .. } | Record::Departure { .. } => None,
         });
         recorded.map(Bytes::from).chain(self.plans.signed()).collect()
     }
@@ -236,9 +257,22 @@ impl Shelf {
 
 impl Record {
     pub fn id(&self) -> BulletinId {
-        let (Self::Alert { signed: bytes, .. }
-        | Self::AlertAndLead { signed: bytes, .. }
-        | Self::Plan { delta: bytes }) = self;
-        BulletinId::of(bytes)
+        match self {
+            Self::Alert { signed: bytes, .. }
+            | Self::AlertAndLead { signed: bytes, .. }
+            | Self::Plan { delta: bytes } => BulletinId::of(bytes),
+            Self::Departure { key, .. } => BulletinId::of(key),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Record;
+
+    #[test]
+    fn the_record_of_a_departure_is_read() {
+        let sample = [&[3][..], &[7; 32], &[0xd0, 0x0f]].concat();
+        assert_eq!(postcard::from_bytes(&sample), Ok(Record::Departure { key: [7; 32], unix_s: 2000 }));
     }
 }

@@ -169,6 +169,7 @@ impl Spread {
     pub fn take_in(&mut self, now: Instant, record: Record) {
         let bulletin = match record {
             Record::Plan { delta } => Ok(Bulletin::of_plan(&delta)),
+            Record::Departure { .. } => return,
             Record::Alert { signed, age_s } | Record::AlertAndLead { signed, age_s, .. } => {
                 (self.shelf.alerts.open(signed))
                     .map(|signed| Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into())))
@@ -314,6 +315,7 @@ impl Spread {
             _ = self.pass_on(now, taken, None);
         }
         self.shelf.alerts.drive(now, &mut self.shelf.changes);
+        self.shelf.date_departures(now);
         self.airs.values_mut().for_each(|(port, air)| air.drive(context!(self, now, *port)));
         self.links.values_mut().for_each(|link| link.drive(now));
         let links =

@@ -74,6 +74,11 @@ impl Rider for Spread {
                 return self.hear_symbol(now, way, from, symbol, true);
             }
             (Some(Message::Summary(summary)), Some((port, air)), _) => {
+                // With the same plan and nothing more, it has nothing that replaces them.
+                let shelf = &mut self.shelf;
+                if summary.plan == shelf.plans.serial() && summary.alerts.iter().all(|&id| shelf.knows(id)) {
+                    shelf.reconsider(&summary.alerts);
+                }
                 air.hear_summary(context!(self, now, *port), from, &summary);
                 summary.alerts.iter().for_each(|&id| self.hear_holder(from, id));
             }
@@ -177,6 +182,9 @@ impl Spread {
         if let Some((port, air)) = self.airs.get_mut(&way) {
             air.hear_symbol(context!(self, now, *port), from, id);
             self.hear_holder(from, id);
+        }
+        if !is_replaced {
+            self.shelf.reconsider(&[id]);
         }
         if self.shelf.knows(id) {
             return true;

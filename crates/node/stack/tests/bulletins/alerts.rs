@@ -388,3 +388,43 @@ fn a_fast_node_bounds_an_age_by_its_count_then_by_what_that_showed_and_else_by_i
     net.run(60);
     assert_eq!(oldest_h(&net, 2), Some(4));
 }
+
+#[test]
+fn an_order_that_came_as_replaced_is_fetched_again_once_the_neighbour_has_the_plan_that_revokes_the_thief() {
+    let (mut region, flood) = (chain(2), alert(0, [1000, 0], Some("Leave the lower town")));
+    let mut net = Net::new(&region);
+    (net.sites[0].longest_bytes, net.sites[1].is_deaf) = (60, true);
+    [flood.clone(), cancellation_of(&flood)].iter().for_each(|alert| issue(&mut net, 0, alert));
+    region.alerters.pop();
+    net.ask(1, BulletinRequest::Publish(sign(&region, 2)));
+    net.run(120);
+    net.sites[1].is_deaf = false;
+    net.run(600);
+    assert_eq!(net.serials(), [1, 2]);
+    assert_holds(&mut net, 1, &[]);
+    net.sites[0].longest_bytes = usize::MAX;
+    net.run(HOUR_S);
+    assert_holds(&mut net, 1, &[&flood]);
+}
+
+#[test]
+fn a_node_takes_a_warning_that_was_begun_before_it_heard_that_its_alerter_had_left() {
+    let mut region = chain(2);
+    let (mut net, before) = (Net::new(&region), plan(&region, 1));
+    let set_clock = |net: &mut Net, unix_s| net.give(1, Input::WallClock(Duration::from_secs(unix_s)));
+    region.alerters.remove(0);
+    let mut left_out = plan(&region, 1000);
+    left_out.keep_former([&before]);
+    net.sites[0].is_deaf = true;
+    set_clock(&mut net, 2000);
+    net.ask(1, BulletinRequest::Publish(operator().sign(&left_out).into()));
+    net.run(600);
+    net.kill(1);
+    let [early, late] = [1500, 2500].map(|date_s| alert(0, [date_s, 0], Some("Leave")));
+    [&early, &late].into_iter().for_each(|alert| issue(&mut net, 0, alert));
+    net.start(1);
+    set_clock(&mut net, 3000);
+    net.sites[0].is_deaf = false;
+    net.run(HOUR_S);
+    assert_holds(&mut net, 1, &[&early]);
+}

@@ -55,6 +55,8 @@ pub struct Site {
     /// What its app has been told.
     pub told: Vec<Bulletin>,
     pub is_deaf: bool,
+    /// It hears no longer frame.
+    pub longest_bytes: usize,
     worked: Option<Vec<harbor_region::Channel>>,
 }
 
@@ -77,7 +79,17 @@ impl Net {
         let signed = sign(region, 1);
         let site = |keys| {
             let (plan, (stack, disk, told)) = (Arc::new(open(&signed)), Default::default());
-            Site { stack, disk, keys, signed: signed.clone(), plan, told, is_deaf: false, worked: None }
+            Site {
+                stack,
+                disk,
+                keys,
+                signed: signed.clone(),
+                plan,
+                told,
+                is_deaf: false,
+                longest_bytes: usize::MAX,
+                worked: None,
+            }
         };
         let sites = Plan::with_seeded_keys(region.clone(), 1).1.into_iter().map(site).collect();
         let mut net =
@@ -173,6 +185,7 @@ impl Net {
                     if tuning(self, from).is_some()
                         && tuning(self, from) == tuning(self, to)
                         && !self.sites[to].is_deaf
+                        && frame.len() <= self.sites[to].longest_bytes
                     {
                         self.give(to, Input::Modem(channel, ModemEvent::Heard(frame.clone())));
                     }

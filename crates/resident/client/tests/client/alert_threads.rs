@@ -450,3 +450,20 @@ fn a_cancellation_that_is_dated_anew_twice_is_news_once() {
 fn known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow() {
     assert_ne!(standings_if_both_are_slow(None)[0], [Expired], "a live alert is listed as expired");
 }
+
+#[test]
+fn a_plan_that_a_fast_clock_has_dated_keeps_no_expired_alert_in_force() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let alerters = vec![Alerter { name: "desk".into(), key: desk.card().key.0 }];
+    let mut plan = Plan::unkeyed(Region { alerters, ..Region::default() });
+    plan.serial = (START + 365 * DAY - Instant::ZERO).as_secs();
+    desk.set_alerters(now, plan.into());
+    let (now, _) = attach(&mut desk, now, 0, START);
+    let alert = desk.issue_alert(now, None, warning("Leave")).unwrap();
+    for (later, standing) in [(2 * DAY, Expired), (365 * DAY, Unsure)] {
+        let (mut ana, now) = device(2, Default::default(), START + later);
+        let (now, _) = attach(&mut ana, now, 0, START + later);
+        hand(&mut ana, now, &[&alert]);
+        assert_eq!(standings(&ana, now), [standing]);
+    }
+}

@@ -6,7 +6,7 @@ use super::cap_incidents::{COAST, NORTH, SOUTH, issue};
 use super::*;
 
 /// Maria and Dev are alerters, and Ana reads in the south.
-fn office() -> [App; 3] {
+pub fn office() -> [App; 3] {
     let (maria, ana) = coast();
     let (dev, mut plan) = (App::new(&maria.plan, 0), maria.plan.clone());
     let key = hex::FromHex::from_hex(&dev.engine.status().me.as_ref().unwrap().key).unwrap();
@@ -26,7 +26,7 @@ fn hear(app: &mut App, alerts: &[Traffic]) {
     }
 }
 
-fn spread(apps: &mut [App]) {
+pub fn spread(apps: &mut [App]) {
     for from in [0, 1, 0, 1] {
         let alerts = apps[from].issued();
         apps.iter_mut().for_each(|app| hear(app, &alerts));
@@ -385,7 +385,7 @@ fn split_across_a_cut() -> [App; 3] {
     apps
 }
 
-fn thread_of(app: &App, words: &str) -> u32 {
+pub fn thread_of(app: &App, words: &str) -> u32 {
     app.engine.status().alerts.iter().find(|it| it.wordings[0].text == words).unwrap().thread
 }
 

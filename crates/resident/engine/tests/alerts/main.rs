@@ -6,6 +6,8 @@ mod cap_clocks;
 #[cfg(feature = "cap")]
 mod cap_incidents;
 #[cfg(feature = "cap")]
+mod cap_intents;
+#[cfg(feature = "cap")]
 mod colleagues;
 #[cfg(feature = "cap")]
 mod random_incidents;

@@ -15,7 +15,7 @@ const board = el("section", { id: "public-alerts", hidden: true, tabIndex: 0 });
 const list = el("div", { className: "alert-list" });
 document.body.prepend(board);
 
-/** @type {Set<string>} Those that have sounded since the page was loaded. */
+/** @type {Set<string>} Those that have sounded, and have been news ever since. */
 const told = new Set();
 let shown = "";
 
@@ -56,6 +56,9 @@ export function refreshAlerts() {
     isDeaf && el("p", { className: "note" }, doubt),
     ...alerts.map((alert) => card(alert, ...(alert.can_revise && isInForce(alert) ? revisions(alert) : []))),
   );
+  // One that a thief had cancelled is news again under its old id.
+  const unread = new Set(alerts.filter((it) => it.is_news).map(tagOf));
+  for (const tag of told) if (alerts.length > 0 && !unread.has(tag)) told.delete(tag);
   news.forEach(tell);
 }
 
@@ -77,8 +80,13 @@ function revisions(alert) {
 }
 
 /** @param {Alert} alert */
+function tagOf(alert) {
+  return `${alert.id} ${isInForce(alert)}`;
+}
+
+/** @param {Alert} alert */
 function tell(alert) {
-  const tag = `${alert.id} ${isInForce(alert)}`;
+  const tag = tagOf(alert);
   if (told.has(tag)) return;
   told.add(tag);
   const [title, body] = [titleOf(alert), wordingOf(alert).text];

@@ -66,6 +66,19 @@ impl<S: Storage> Client<S> {
         self.own_nodes().any(|node| a.area.contains(node) && b.area.contains(node))
     }
 
+    /// Whether it gives this resident the words of a file that an earlier alert gives them.
+    pub(super) fn repeats_file(&self, signed: &Signed, earlier: &Signed) -> bool {
+        let file = |it: &Signed| it.alert().extras.source?.file();
+        let is_same = |(a, b): (Warning, Warning)| {
+            (&a.wordings, a.is_test) == (&b.wordings, b.is_test) && self.are_for_one_place(&a, &b)
+        };
+        signed.dossier().is_some_and(|it| !it.is_by_hand)
+            && file(signed).is_some_and(|own| Some(own) == file(earlier))
+            && signed.alert().warning.zip(earlier.alert().warning).is_some_and(is_same)
+            && self.is_valid(earlier)
+            && self.warns_me(earlier)
+    }
+
     /// Whether another alert tells this resident what has become of this one.
     fn is_succeeded(&self, signed: &Signed) -> bool {
         let place = |it: &Signed| {

@@ -1,11 +1,16 @@
 //! Which version of an alert holds, when several alerters have signed one.
 
+use std::ops::Range;
+
 use harbor_alert::{Line, Signed};
 use harbor_bundle::Instant;
 
 use super::{KnownAlert, Note, last_warning};
 use crate::Storage;
 use crate::client::Client;
+
+/// As dates these lie between 1973 and 2001, when no line begins.
+const ASIDE_NUMBERS: Range<u32> = 100_000_000..1_000_000_000;
 
 impl KnownAlert {
     /// Alerters who open one CAP file before they hear of each other begin a line each. To a reader those are one alert.
@@ -57,24 +62,20 @@ impl<S: Storage> Client<S> {
         versions.max_by(|a, b| weight(a).cmp(&weight(b)))
     }
 
-    /// A version that holds beside its line's head is an alert of its own. Its number is its date, or the next second
-    /// that is free.
+    /// A version that holds beside its line's head is an alert of its own. Its number follows from its bytes alone, so
+    /// that it never passes to another.
     pub(super) fn number_of(&self, signed: &Signed) -> u32 {
-        let is_aside = |it: &Signed| {
-            self.head(it.line).is_some_and(|(head, _)| head.id != it.id || self.is_number_ambiguous(head))
-                && self.is_valid(it)
-                && !self.is_replaced(it)
-        };
-        if !is_aside(signed) {
-            return signed.line.begun_s;
+        let is_aside = self
+            .head(signed.line)
+            .is_some_and(|(head, _)| head.id != signed.id || self.is_number_ambiguous(head))
+            && self.is_valid(signed)
+            && !self.is_replaced(signed);
+        let [a, b, c, d, ..] = signed.id.0;
+        if is_aside {
+            ASIDE_NUMBERS.start + u32::from_be_bytes([a, b, c, d]) % ASIDE_NUMBERS.len() as u32
+        } else {
+            signed.line.begun_s
         }
-        let all = || self.alerts.ledger.iter().map(|(it, _)| it);
-        let (mut taken, mut number) = (Vec::from_iter(all().map(|it| it.line.begun_s)), 0);
-        for aside in all().take_while(|it| it.id != signed.id).filter(|it| is_aside(it)).chain([signed]) {
-            number = (aside.issued_s..=u32::MAX).find(|it| !taken.contains(it)).unwrap_or(0);
-            taken.push(number);
-        }
-        number
     }
 
     /// Where a colleague has gone on with this app's own version of a line, if that is in another.

@@ -235,13 +235,17 @@ impl<S: Storage> Client<S> {
         self.hand_warnings_on();
     }
 
-    /// The note of the version that holds, if this is only its signer's new date for it.
+    /// The note of a version that holds, if this one says nothing more to this resident. It is then only its signer's new
+    /// date for that, or has the same file's words, from another alerter or for a smaller area.
     fn first_signing(&self, signed: &Signed) -> Option<&Note> {
-        let (earlier, note) = self.alerts.ledger.get(signed.thread)?;
         let gist = |it: Alert| (it.first_dated_s(), it.warning.map(|it| Warning { lifetime_s: 0, ..it }));
-        let is_redated =
-            signed.alert().extras.first_dated_s.is_some() && gist(signed.alert()) == gist(earlier.alert());
-        (is_redated && !self.is_replaced(earlier)).then_some(note)
+        let is_redated = |earlier: &Signed| {
+            earlier.thread == signed.thread
+                && signed.alert().extras.first_dated_s.is_some()
+                && gist(signed.alert()) == gist(earlier.alert())
+        };
+        let mut holding = self.alerts.ledger.iter().filter(|(it, _)| !self.is_replaced(it));
+        holding.find(|(it, _)| is_redated(it) || self.repeats_file(signed, it)).map(|(_, note)| note)
     }
 
     /// Tells of those among these alerts that are in force for the first time.
@@ -368,13 +372,16 @@ impl<S: Storage> Client<S> {
     fn standing_for(&self, now: Instant, signed: &Signed, note: &Note, lifetime_s: u32) -> AlertStanding {
         let alert = signed.alert();
         let expires = unix(alert.start_s()) + seconds(lifetime_s);
+        // A clock that has yet to reach the later date sides with the one that the alert has.
+        let later_date = unix(alert.issued_s) + seconds(alert.extras.doubt_s);
+        let doubt_s = |time| if later_date - time > TOLERANCE { 0 } else { alert.extras.doubt_s };
         match self.alerts.gateway_time(now).or(self.true_time(now)) {
             _ if !self.is_valid(signed) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
             // A gateway that is behind has probably lost power. One that is this far ahead bears nothing out.
             Some(time) if time - self.wall(now) > seconds(lifetime_s).max(TOLERANCE) => AlertStanding::Unsure,
-            Some(time) if time >= expires + seconds(alert.extras.doubt_s.max(note.hearing.lead_s)) => {
+            Some(time) if time >= expires + seconds(doubt_s(time).max(note.hearing.lead_s)) => {
                 AlertStanding::Expired
             }
             _ => AlertStanding::Unsure,

@@ -50,6 +50,8 @@ pub struct Record {
     pub wordless: Nodes,
     #[serde(default)]
     pub worded_until_s: u32,
+    #[serde(default)]
+    pub codes: BTreeSet<String>,
 }
 
 pub struct History {
@@ -110,7 +112,7 @@ impl History {
         self.read.iter().zip(&self.messages).filter(|(_, it)| is_member(it)).collect()
     }
 
-    fn record_of(&self, message: &Message) -> Option<&Record> {
+    pub fn record_of(&self, message: &Message) -> Option<&Record> {
         self.read.iter().zip(&self.messages).find(|(_, it)| it.name == message.name).map(|(record, _)| record)
     }
 

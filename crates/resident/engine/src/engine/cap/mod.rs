@@ -2,10 +2,11 @@
 //!
 //! `parts` gives each area of a message its own words, `history` has the other messages of its incident, and
 //! `steps` turns both into alerts to sign. `times` says which clock each of them goes by, and `latecomers` applies a file
-//! to alerts that come after it.
+//! to alerts that come after it. `intent` has the exceptions.
 
 mod cover;
 mod history;
+mod intent;
 mod latecomers;
 mod memos;
 mod parts;
@@ -22,7 +23,7 @@ use self::cover::Cover;
 use self::history::{History, Record, digest, short};
 use self::parts::Part;
 use self::steps::{Issue, Standing, Steps};
-use self::times::{CLOCK_SLACK_S, Times, narrow};
+use self::times::{Times, narrow};
 use super::{Engine, Region};
 use crate::api::{Alert, AlertDraft, AlertState, CapOrder, Cause, Problem};
 
@@ -158,13 +159,21 @@ impl Engine {
         let (mut read, in_force) = (memos::load(&self.store, now_s, &alerts)?, self.standing_among(&alerts)?);
         let (mut record, told) = (record_of(now_s, &message), self.told_messages()?);
         self.ensure_within_reach(&record)?;
+        let is_told_everywhere = everywhere;
+        let everywhere =
+            everywhere || intent::follows_one_for_everywhere(region, &message, &record, &in_force);
         record.seen = Some(in_force.iter().filter_map(Standing::mark).collect());
         let memo = take_record(&mut read, &message);
         let lacks_outline = memo.as_ref().is_none_or(|it| it.is_recalled);
         let before = self.earlier_reading(memo.unwrap_or_default(), &record);
         record.threads = before.threads.clone();
         let issued = self.outcome_of(&before, &record, &alerts)?;
-        if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
+        let is_widened = is_told_everywhere
+            && before.nodes.as_ref().is_some_and(|nodes| nodes.len() < region.warnable().count())
+            && (before.threads.is_empty()
+                || issued.as_ref().is_some_and(|it| it.state != AlertState::Cancelled));
+        let has_more = message.is_cancellation || record.early_blocks < before.early_blocks || is_widened;
+        if issued.is_some() && !has_more {
             // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
             if lacks_outline && locate(region, everywhere, &mut message, &mut record).is_ok() {
                 let (outcome, early_blocks) = (before.outcome, before.early_blocks);
@@ -196,8 +205,10 @@ impl Engine {
             });
         }
         if issued.is_none() {
-            ensure_not_overtaken(now_s, &record, &history, &alerts)?;
+            intent::ensure_not_overtaken(now_s, &record, &history, &alerts)?;
+            intent::ensure_not_cancelled_since(now_s, &record, &steps, self.revisable())?;
         }
+        intent::ensure_no_zone_is_left(&record, &history, &steps)?;
         self.ensure_all_can_be_issued(&steps, in_force.iter().filter(|it| it.alert.is_own).count())?;
         let mut cautions = remarks::cautions(times, &message, &record, &steps);
         cautions.extend(remarks::what_is_lacking(&record, &history, &steps));
@@ -353,24 +364,6 @@ impl Engine {
     }
 }
 
-fn ensure_not_overtaken(
-    now_s: i64,
-    message: &Record,
-    history: &History,
-    alerts: &[Alert],
-) -> Result<(), Problem> {
-    let short = message.message();
-    let incident = history.incident(&short);
-    // A date that a fast clock gave says nothing of what came before it.
-    let mut dated = alerts.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + CLOCK_SLACK_S);
-    match dated.find(|alert| history.may_have_overtaken(&incident, message, alert)) {
-        Some(Alert { thread, .. }) => Err(Problem::invalid(format_args!(
-            "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself"
-        ))),
-        None => Ok(()),
-    }
-}
-
 /// Takes out the record of an earlier reading of this message.
 fn take_record(known: &mut Vec<Record>, message: &Message) -> Option<Record> {
     let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
@@ -442,6 +435,7 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         places: digest(infos().flat_map(|info| info.places.clone())),
         shapes: digest(shapes.map(|shape| serde_json::to_string(shape).expect("a shape has no map"))),
         texts: digest(infos().flat_map(|info| [&*info.paragraphs, &info.captions].concat())),
+        codes: infos().flat_map(|info| info.codes.clone()).collect(),
         read_s: now_s,
         expires_s: infos()
             .map(|info| info.expires_s)
