@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Ledger, Signed};
+use harbor_alert::{Ledger, Nodes, Ruling, Signed, warnable};
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
@@ -34,7 +34,7 @@ pub struct Held {
     pub airs_at: Instant,
     /// How far this node's wall clock was ahead of the alert's date and age, when that age was last whole.
     lead_s: Option<u32>,
-    /// Another key's version holds. This one is kept for its dossier and for that key's revocation, but would sound if it spread first.
+    /// Another key's version holds, or its file has ended this. This one is kept for its dossier and for that key's revocation, but would sound if it spread first.
     pub is_replaced: bool,
 }
 
@@ -80,6 +80,7 @@ pub struct Alerts {
     keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
     /// Those of them that the plan has left out.
     left: BTreeMap<ResidentKey, Departure>,
+    warnable: Nodes,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
 }
@@ -90,6 +91,7 @@ impl Alerts {
             ledger: Ledger::default(),
             keys: BTreeMap::new(),
             left: BTreeMap::new(),
+            warnable: Nodes::new(),
             saved_at: Instant::ZERO,
         };
         alerts.follow(plan, &mut VecDeque::new());
@@ -99,6 +101,7 @@ impl Alerts {
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
         let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
         self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
+        self.warnable = warnable(&plan.region).collect();
         let mut before = std::mem::take(&mut self.left);
         let departure = |&key: &ResidentKey| {
             let signed_s = plan.alerter_left_s(&key.0)?;
@@ -112,9 +115,21 @@ impl Alerts {
     }
 
     fn review(&mut self) {
-        let all = || self.ledger.iter().map(|(it, _)| it);
-        let verdicts = Vec::from_iter(all().map(|old| all().any(|new| new.replaces(old))));
-        self.ledger.iter_mut().zip(verdicts).for_each(|((_, held), it)| held.is_replaced = it);
+        let passed = self.passed_beside(None);
+        self.ledger.iter_mut().for_each(|(alert, held)| held.is_replaced = passed.contains(&alert.id));
+    }
+
+    /// The alerts that a later version has replaced, or that their incidents leave nowhere, if this one is held too.
+    fn passed_beside(&self, further: Option<&Signed>) -> Vec<BulletinId> {
+        let all = Vec::from_iter(self.ledger.iter().map(|(it, _)| it).chain(further));
+        let is_over =
+            |it: &Ruling| it.left.as_ref().is_some_and(Nodes::is_empty) && it.lingering.0.is_empty();
+        let ended = Ruling::of(&all, &self.warnable).into_iter().filter(is_over).map(|it| it.alert);
+        all.iter()
+            .filter(|old| all.iter().any(|new| new.replaces(old)))
+            .map(|it| it.id)
+            .chain(ended)
+            .collect()
     }
 
     pub fn lists(&self, alerter: &ResidentKey) -> bool {
@@ -158,9 +173,8 @@ impl Alerts {
         self.ledger.iter().any(|(held, _)| held.line == alert.line)
     }
 
-    /// Whether it has a later version, of any key.
     pub fn has_passed(&self, alert: &Signed) -> bool {
-        self.ledger.iter().any(|(held, _)| held.replaces(alert))
+        self.passed_beside(Some(alert)).contains(&alert.id)
     }
 
     pub fn get(&self, id: BulletinId) -> Option<&Held> {

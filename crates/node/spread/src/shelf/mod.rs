@@ -82,6 +82,8 @@ pub struct Shelf {
     declined: VecDeque<BulletinId>,
     /// Replaced alerts that have come by air ahead of what replaced them.
     early: VecDeque<(Signed, Bulletin)>,
+    /// An alert has come since none of those had passed.
+    may_have_passed: bool,
     /// Records that can't be judged until the driver has given its plan.
     undecided: Vec<Record>,
     pub changes: VecDeque<Change>,
@@ -89,8 +91,17 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(plan: &Plan) -> Self {
-        let (plans, clocks, declined, early, undecided, changes) = Default::default();
-        Self { alerts: Alerts::new(plan), plans, clocks, declined, early, undecided, changes }
+        let (plans, clocks, declined, early, may_have_passed, undecided, changes) = Default::default();
+        Self {
+            alerts: Alerts::new(plan),
+            plans,
+            clocks,
+            declined,
+            early,
+            may_have_passed,
+            undecided,
+            changes,
+        }
     }
 
     /// Whether it is no use to hear of it.
@@ -111,6 +122,7 @@ impl Shelf {
         let Ok(signed) = self.alerts.open(bytes) else { return Some(bulletin) };
         self.early.truncate(MOST_DECLINED - 1);
         self.early.push_front((signed, bulletin));
+        self.may_have_passed = true;
         None
     }
 
@@ -121,8 +133,9 @@ impl Shelf {
 
     /// One of those that can no longer sound.
     pub fn poll_passed(&mut self) -> Option<Bulletin> {
-        let place = self.early.iter().position(|(it, _)| self.alerts.has_passed(it))?;
-        self.early.remove(place).map(|(_, bulletin)| bulletin)
+        let place = self.early.iter().position(|(it, _)| self.may_have_passed && self.alerts.has_passed(it));
+        self.may_have_passed = place.is_some();
+        self.early.remove(place?).map(|(_, bulletin)| bulletin)
     }
 
     /// Whether it is an update that has expired at this age, and would replace nothing here.
@@ -176,6 +189,7 @@ impl Shelf {
         bulletin: Bulletin,
     ) -> Result<Bulletin, Rejection> {
         self.alerts.insert(now, signed.clone(), bulletin.clone(), None, &mut self.changes)?;
+        self.may_have_passed = true;
         self.alerts.charge(now, &signed, bulletin.age(now));
         self.alerts.save(now, signed.id, &mut self.changes);
         self.alerts.measure_clock(now, &self.clocks, &mut self.changes);
