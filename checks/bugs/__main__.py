@@ -58,6 +58,8 @@ class Run:
         if self.is_control:
             env["CONTROL"] = "1"
         isolate = ["unshare", "-n" if os.getuid() == 0 else "-rn"]
+        # Modems' threads then get no real-time priority, as for any other user.
+        isolate += ["setpriv", "--bounding-set", "-sys_nice"]
         isolate += ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
         child = subprocess.Popen(
             [*isolate, sys.executable, str(script), str(self.harbor.resolve()), FIRST_PORT],
