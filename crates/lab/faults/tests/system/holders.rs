@@ -162,8 +162,7 @@ fn a_relay_that_restarts_is_sent_little_again_and_still_has_its_holder() {
 }
 
 #[test]
-#[should_panic(expected = "her texts wait behind later ones")]
-fn known_issue_the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place() {
+fn the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place() {
     let [control, passed] = [false, true].map(|dies_too| {
         let mut story = chatter(Story::new([0, 3], &[(0, 1, WIFI)], &[&[0, 1, 2, 3]]), 2);
         (0..60).for_each(|turn| _ = story.send(60 + 30 * turn, [CY, BOB], 1000));

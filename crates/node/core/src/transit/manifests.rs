@@ -53,12 +53,15 @@ pub fn thrift(graph: &Graph, port: PortId) -> Duration {
 /// Whether a bundle has a shadow while it is at this node. Origins repair emergencies within seconds, and all else can
 /// wait. A node that has a link within its island has a mirror, which knows exactly what is left and needs no air.
 pub fn is_shadowed(graph: &Graph, node: NodeId, entry: &Entry) -> bool {
+    entry.lane == Lane::Text && entry.role != Role::Note && mates(graph, node).next().is_none()
+}
+
+/// A node's neighbours by link within its island, one of which is its mirror while any lives.
+pub fn mates(graph: &Graph, node: NodeId) -> impl Iterator<Item = NodeId> {
     let links = graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port));
     let is_mate =
-        |&other: &NodeId| other != node && graph.plan().island_of(other) == graph.plan().island_of(node);
-    entry.lane == Lane::Text
-        && entry.role != Role::Note
-        && !links.flat_map(|&port| &graph.segment(port).members).any(is_mate)
+        move |&other: &NodeId| other != node && graph.plan().island_of(other) == graph.plan().island_of(node);
+    links.flat_map(|&port| &graph.segment(port).members).copied().filter(is_mate)
 }
 
 /// It speaks for the texts whose fingerprints begin with a byte from `first` to `last`.

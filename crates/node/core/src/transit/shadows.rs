@@ -1,7 +1,8 @@
 //! The holder behind a relay. A node keeps a *shadow* of each text that it hands over by radio, until that neighbour's
 //! `manifests` show that it has gone on. If the neighbour dies first, the shadow goes as a first copy, in its old place.
 //!
-//! Behind a relay's own residents are their apps. What one brings from there is a shadow too, which no manifest can clear.
+//! Behind a node's own residents are their apps. What one brings from there is a shadow too, which no manifest can clear. It
+//! goes on only if each node that could be the mirror has died as well.
 //!
 //! Shadows are only in memory, and promise nothing: they save hours, and the origin's copy saves the text.
 
@@ -16,7 +17,7 @@ use harbor_routing::{Graph, Hop, PortId};
 use harbor_store::{Disk, Key};
 
 use super::hurry::dead_neighbours;
-use super::manifests::{Manifest, is_shadowed, thrift};
+use super::manifests::{Manifest, mates, thrift};
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint};
 
@@ -91,7 +92,6 @@ impl Shadows {
         if let Some(entry) = cx.custody.index.get(key)
             && (entry.lane, entry.standing()) == (Lane::Receipt, Standing::Repair)
             && origin.index() < cx.routes.reach().len()
-            && is_shadowed(cx.routes.graph(), origin, &Entry { lane: Lane::Text, ..entry })
             && let Some(mut bundle) = cx.custody.peek(cx.now, key).filter(|it| it.age < OLDEST_BROUGHT)
         {
             // Only its app knows its age, which therefore earns it no earlier turn.
@@ -195,7 +195,10 @@ impl Shadows {
                 now - shadow.handed_at < if shadow.is_listed { LISTED_LIFE } else { unlisted_life }
             });
             it.shadows.shrink_to(2 * it.shadows.len());
-            let is_silent = !cx.routes.reaches(node) && (it.is_down || !cx.routes.has_route(now, node));
+            let graph = cx.routes.graph().clone();
+            let is_silent = !cx.routes.reaches(node)
+                && (it.is_down || !cx.routes.has_route(now, node))
+                && mates(&graph, node).all(|mate| !cx.routes.has_route(now, mate));
             it.silent_since = is_silent.then(|| it.silent_since.unwrap_or(now));
             // Mail that waits there for a phone is no reason to ask. Its owner will look for that node herself.
             let is_passing = |shadow: &Shadow| shadow.is_listed && shadow.bundle.route.target != node;
