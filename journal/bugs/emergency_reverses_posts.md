@@ -6,10 +6,12 @@
 
 **Cause.** [The emergency passes the posts](emergency_above_earlier_text.md), and so had a lower number than they did, but a higher mark in the same start. A reader takes a lower mark as proof of an ancestor.
 
-**Fix.** An emergency that is written while a group's message waits for that person has a start to itself.
+**Fix.** An emergency that is written while a group's message waits for that person has a start to itself, and ends the one before.
+
+**What failed.** At first the earlier start went on. If the post was then dropped, the next text had its offset back and went bare, which named the post as its parent.
 
 **Not chosen.** Giving it another mark as it passes. A copy of the app in which it did not pass would then send it as a second message.
 
-**Cost.** Such an emergency, and the message after it, can be 5 bytes longer.
+**Cost.** Such an emergency, and the messages after it until a receipt, can be 5 bytes longer.
 
-**Tests.** `posts_that_emergencies_have_passed_keep_their_order_in_any_order_of_arrival`, and the script of this name.
+**Tests.** `posts_that_emergencies_have_passed_keep_their_order_in_any_order_of_arrival`, `a_text_after_an_emergency_that_passed_a_dropped_post_shows_no_fork`, and the script of this name.

@@ -42,7 +42,8 @@ impl<S: Storage> Client<S> {
         // Two lives that go on from one snapshot of memory draw the same secrets.
         let mut random = || self.random.draw().tag(b"start", &wire::encode(&(now, wall, draft.id)));
         let naming = if may_pass_others {
-            // Within a start, a lower mark proves a lower number.
+            // Within a start, a lower mark proves a lower number, and no other start comes above a bare message.
+            self.starts.end(handle);
             Start::new(random()).name_draft(count)
         } else {
             let start = || if is_first { Start::first() } else { Start::new(random()) };

@@ -253,8 +253,7 @@ impl<S: Storage> Client<S> {
         let last =
             self.outbox.among(conversation.handle, run.last..=run.last).find_map(|(_, it, _)| it.naming);
         if sent != Some(run) {
-            self.starts.by_handle.remove(&conversation.handle);
-            self.starts.are_first = false;
+            self.starts.end(conversation.handle);
         } else if let Some((start, naming)) = self.starts.by_handle.get_mut(&conversation.handle).zip(last) {
             start.confirm(naming, run.last);
         }

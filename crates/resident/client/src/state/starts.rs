@@ -35,6 +35,14 @@ pub struct Starts {
     pub are_first: bool,
 }
 
+impl Starts {
+    /// The next draft for this contact begins another.
+    pub fn end(&mut self, handle: u32) {
+        self.by_handle.remove(&handle);
+        self.are_first = false;
+    }
+}
+
 impl Naming {
     /// A `parent` that is not implied is stated only if `states_parent`.
     pub fn stamp(self, number: u32, parent: Option<Mark>, states_parent: bool) -> Stamp {

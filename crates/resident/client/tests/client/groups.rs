@@ -661,7 +661,7 @@ fn known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change() {
 
 #[test]
 fn posts_that_emergencies_have_passed_keep_their_order_in_any_order_of_arrival() -> Result<(), Error> {
-    for seed in 0..200 {
+    for seed in 0..500 {
         let (mut world, rng) = (World::with_group(2, 2), &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
         world.outlook = if rng.random() { crate::world::BUSY } else { Outlook::Fast };
         world.move_to(A, None);
@@ -681,12 +681,37 @@ fn posts_that_emergencies_have_passed_keep_their_order_in_any_order_of_arrival()
                 }
             }
         }
+        let mut expected = vec!["help 1", "help 2", "post 1", "post 2", "later"];
+        let label = |it: &Event| if let Event::Queued { draft, .. } = it { Some(draft.id) } else { None };
+        let labels = Vec::from_iter(world.history(A).iter().rev().filter_map(label));
+        for (text, label) in [("post 1", labels[3]), ("post 2", labels[2])] {
+            if rng.random_ratio(1, 4) {
+                assert!(world.apps[A].cancel(world.now, label)?);
+                expected.retain(|&it| it != text);
+            }
+        }
         held.into_iter().for_each(|answer| world.tell(A, answer));
         world.send(A, B, "later");
         world.air.shuffle(rng);
         world.flush();
-        assert_eq!(world.screen(B, A), ["help 1", "help 2", "post 1", "post 2", "later"], "seed {seed}");
+        assert_eq!(world.screen(B, A), expected, "seed {seed}");
         assert_eq!(world.dividers(B), 0, "seed {seed}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_text_after_an_emergency_that_passed_a_dropped_post_shows_no_fork() -> Result<(), Error> {
+    let mut world = World::with_group(2, 2);
+    let body = Body::pack(Class::Normal, b"post");
+    let post = Post { id: MessageId(99), group: FAMILY, body, lifetime: Draft::DEFAULT_LIFETIME, only: None };
+    world.apps[A].send_to_group(world.now, post)?;
+    world.write(A, B, Class::Emergency, b"help", Draft::DEFAULT_LIFETIME);
+    let key = world.card(B).key;
+    world.apps[A].stop_all_posts_to(world.now, &key)?;
+    world.pump(A);
+    world.send(A, B, "later");
+    world.flush();
+    assert_eq!((world.screen(B, A), world.dividers(B)), (vec!["help".into(), "later".into()], 0));
     Ok(())
 }
