@@ -10,6 +10,8 @@
 
 **What failed.** At first the earlier start went on. If the post was then dropped, the next text had its offset back and went bare, which named the post as its parent.
 
+**Elsewhere.** A word about the list that a full gateway refused was sealed at once, and so passed waiting posts too. It now fails there, and a probe follows. The test is `a_change_that_a_full_node_refuses_passes_no_waiting_post`.
+
 **Not chosen.** Giving it another mark as it passes. A copy of the app in which it did not pass would then send it as a second message.
 
 **Cost.** Such an emergency, and the messages after it until a receipt, can be 5 bytes longer.

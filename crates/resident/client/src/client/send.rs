@@ -81,11 +81,14 @@ impl<S: Storage> Client<S> {
         serial: u64,
         refusal: Refusal,
     ) -> Result<(), Error> {
-        let Some(Outgoing { id, sealed: None, is_expired: false, .. }) = self.outbox.get(serial) else {
+        let Some(Outgoing { id, handle, sealed: None, is_expired: false, .. }) = self.outbox.get(serial)
+        else {
             return Ok(());
         };
         // A refusal lets a person choose again, and no person wrote this. It waits for room as any sealed message does.
+        // But it passes no draft. It then fails, and its group makes up for it.
         if matches!(refusal, Refusal::Quota { .. })
+            && self.outbox.drafts_for(handle).next() == Some(serial)
             && let Some(InGroup::Upkeep(_)) = self.in_group(serial)?
         {
             return self.handle_admitted(now, serial);

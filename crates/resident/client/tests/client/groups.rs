@@ -715,3 +715,26 @@ fn a_text_after_an_emergency_that_passed_a_dropped_post_shows_no_fork() -> Resul
     assert_eq!((world.screen(B, A), world.dividers(B)), (vec!["help".into(), "later".into()], 0));
     Ok(())
 }
+
+#[test]
+fn a_change_that_a_full_node_refuses_passes_no_waiting_post() -> Result<(), Error> {
+    let mut world = World::with_group(2, 2);
+    let mut held = Vec::new();
+    for (label, text) in [(98, "post 1"), (99, "post 2")] {
+        let (body, lifetime) = (Body::pack(Class::Normal, text.as_bytes()), Draft::DEFAULT_LIFETIME);
+        let post = Post { id: MessageId(label), group: FAMILY, body, lifetime, only: None };
+        world.apps[A].send_to_group(world.now, post)?;
+        held.extend(world.step(A));
+    }
+    world.refusal = Some(Refusal::Quota { retry_after: secs(60) });
+    world.rename(A, "Street")?;
+    world.refusal = None;
+    held.into_iter().for_each(|answer| world.tell(A, answer));
+    world.pump(A);
+    let last = world.air.len() - 1;
+    world.air.swap(last - 1, last);
+    world.calm(10);
+    assert_eq!((world.screen(B, A), world.dividers(B)), (vec!["post 1".into(), "post 2".into()], 0));
+    assert_eq!(world.family(B).map(|it| it.name).as_deref(), Some("Street"));
+    Ok(())
+}
