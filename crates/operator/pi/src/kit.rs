@@ -91,7 +91,8 @@ impl Kit {
         let is_kit = folder.join(SCRIPT).is_file() && folder.join("node/node.toml").is_file();
         ensure!(is_empty || is_kit, "{} holds other files; name a new folder", folder.display());
         let _ = fs::remove_dir_all(folder.join("etc"));
-        let _ = ["poster.html", "handout.html"].map(|name| fs::remove_file(folder.join(name)));
+        // An earlier kit's program may be an earlier release's.
+        let _ = ["poster.html", "handout.html", "harbor"].map(|name| fs::remove_file(folder.join(name)));
         harbor_lasting::remove(&if self.has_key() { folder.join(KEY_LINE_FILE) } else { key_file })?;
         for (name, bytes) in files {
             let (path, mode) =

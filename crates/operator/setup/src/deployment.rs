@@ -47,6 +47,8 @@ pub struct Deployment {
     revocations: Vec<Option<u32>>,
     /// The other counties' plans that vouch for the next one.
     treating: Vec<(OperatorId, Vec<u8>)>,
+    /// The latest plan is only being signed again, so a node's new key goes on waiting.
+    is_signing_again: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,6 +97,7 @@ impl Deployment {
             revoked: Vec::new(),
             revocations: Vec::new(),
             treating: Vec::new(),
+            is_signing_again: false,
         })
     }
 

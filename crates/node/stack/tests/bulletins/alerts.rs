@@ -6,6 +6,8 @@ use harbor_alert::{Alert, Area, Line, Signed, Warning, Wording};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest};
 use harbor_file::{Output, Request};
+use harbor_modem::ModemEvent;
+use harbor_region::ChannelId;
 use harbor_stack::Input;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -427,4 +429,21 @@ fn a_node_takes_a_warning_that_was_begun_before_it_heard_that_its_alerter_had_le
     net.sites[0].is_deaf = false;
     net.run(HOUR_S);
     assert_holds(&mut net, 1, &[&early]);
+}
+
+#[test]
+fn an_order_that_was_cancelled_while_a_modem_hung_is_not_sent_after_its_reset() {
+    let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Leave")));
+    let cancellation = cancellation_of(&flood);
+    net.sites[0].is_hung = true;
+    for alert in [&flood, &cancellation] {
+        issue(&mut net, 0, alert);
+        net.run(15);
+    }
+    net.sites[0].is_hung = false;
+    for event in [ModemEvent::Detached, ModemEvent::Attached] {
+        net.give(0, Input::Modem(ChannelId(0), event));
+    }
+    net.run(HOUR_S);
+    assert_eq!(alerts_told(&net, 1).first(), Some(cancellation.bytes()));
 }

@@ -57,6 +57,8 @@ pub struct Site {
     pub is_deaf: bool,
     /// It hears no longer frame.
     pub longest_bytes: usize,
+    /// Its modem takes frames, and neither sends them nor says so.
+    pub is_hung: bool,
     worked: Option<Vec<harbor_region::Channel>>,
 }
 
@@ -88,6 +90,7 @@ impl Net {
                 told,
                 is_deaf: false,
                 longest_bytes: usize::MAX,
+                is_hung: false,
                 worked: None,
             }
         };
@@ -218,6 +221,7 @@ impl Net {
                 let ok = disk.finish_sync();
                 self.give(node, Input::Synced { ok });
             }
+            Output::Modem(..) if site.is_hung => {}
             Output::Modem(channel, ModemCommand::Transmit(frame)) => {
                 let airtime = site.plan.region.channels[channel.index()].airtime(frame.len());
                 let free_at =

@@ -42,7 +42,9 @@ impl Deployment {
         let is_shared = nodes.len() * signed.len() > MOST_COPIED_BYTES;
         for_each_at_once(&nodes, |id| {
             let folder = self.node_folder(&plan.region.node(id).name);
-            node_keys::settle(&folder, plan.key(id))?;
+            if !self.leaves_waiting(&folder, plan.key(id).copied()) {
+                node_keys::settle(&folder, plan.key(id))?;
+            }
             if plan.region.node(id).revoked {
                 return Ok(());
             }

@@ -91,7 +91,7 @@ impl Deployment {
     pub(super) fn public_key(&self, id: NodeId, node: &Node) -> anyhow::Result<Option<PublicKey>> {
         let (folder, planned) = (self.node_folder(&node.name), self.planned_key(id, node));
         let path = folder.join(KEY_FILE);
-        if node.revoked || !path.exists() {
+        if node.revoked || !path.exists() || planned.is_some_and(|it| self.leaves_waiting(&folder, it)) {
             return Ok(planned.flatten());
         }
         let file = KeyFile::load(&path)?;
@@ -105,9 +105,9 @@ impl Deployment {
         if has_moved || self.is_retired(&filed) {
             return Ok(planned.flatten());
         }
-        let is_replaced =
-            |planned: &_| fs::read(folder.join(REPLACES_FILE)).is_ok_and(|it| it == bytes_of(planned));
-        let Some(planned) = planned.filter(|planned| !is_replaced(planned)) else { return Ok(Some(filed)) };
+        let Some(planned) = planned.filter(|&planned| !is_replaced(&folder, planned)) else {
+            return Ok(Some(filed));
+        };
         ensure!(
             planned.is_none_or(|planned| planned == filed),
             "{} is not the key that the latest plan has for {}, and may be one that was replaced. Delete it, and the \
@@ -129,9 +129,17 @@ impl Deployment {
         Some(planned.and_then(|key| if self.is_retired(&key) { renewed() } else { Some(key) }))
     }
 
+    pub(super) fn leaves_waiting(&self, folder: &Path, planned: Option<PublicKey>) -> bool {
+        self.is_signing_again && is_replaced(folder, planned)
+    }
+
     fn is_retired(&self, key: &PublicKey) -> bool {
         self.latest.iter().chain(&self.signed_here).any(|plan| plan.has_retired(key))
     }
+}
+
+fn is_replaced(folder: &Path, planned: Option<PublicKey>) -> bool {
+    fs::read(folder.join(REPLACES_FILE)).is_ok_and(|it| it == bytes_of(&planned))
 }
 
 fn bytes_of(key: &Option<PublicKey>) -> &[u8] {

@@ -133,6 +133,7 @@ impl Deployment {
             revoked: Vec::new(),
             revocations: Vec::new(),
             treating: Vec::new(),
+            is_signing_again: false,
         }
         .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
@@ -147,8 +148,11 @@ impl Deployment {
         if is_copied && !options.overrule && !own_file.exists() {
             write_private(&own_file, last.map(|(signed, _)| signed).unwrap_or_default())?;
         }
-        self.latest = Some(plan);
-        if options.overrule { self.sign(region, options) } else { self.sign_region(region, options) }
+        (self.latest, self.is_signing_again) = (Some(plan), true);
+        let serial =
+            if options.overrule { self.sign(region, options) } else { self.sign_region(region, options) };
+        self.is_signing_again = false;
+        serial
     }
 }
 

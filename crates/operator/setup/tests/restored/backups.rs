@@ -307,3 +307,17 @@ fn one_who_is_left_out_opens_no_new_call_and_a_backup_from_before_an_overruling_
     }
     Ok(())
 }
+
+#[test]
+fn a_renewed_key_waits_for_sign_through_a_new_spare_and_a_new_operators_key() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let first = plan_in(&office.backup)?;
+    Deployment::open(&office.backup)?.make_keys(&first.region, &["clinic".into()])?;
+    let key_file = office.backup.join("nodes/clinic/node.key");
+    let renewed = harbor_region::KeyFile::load(&key_file)?.keys.public();
+    let spares = [office.name_spare(true, "spare", None)?];
+    assert_eq!(plan_in(&office.backup)?.key(CLINIC), first.key(CLINIC));
+    assert_eq!(office.overrule(&spares, &[])?.0.key(CLINIC), first.key(CLINIC));
+    assert_eq!(office.sign(true, ring(&[])?, &[])?.key(CLINIC), Some(&renewed));
+    Ok(())
+}
