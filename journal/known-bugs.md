@@ -45,11 +45,11 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `false_gap_for_replaced_check_in` | Fixed | `replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | [Its own file](bugs/false_gap_for_replaced_check_in.md) has the cause. |
 | `gap_pending_behind_undated_text` | Open | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
 | `put_back_caller_split_call` | Open | `known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed` | If a caller's app is put back unnoticed and her next words go to another desk, that desk lacks her first words. |
-| `slow_dispatcher_keeps_calls_apart` | Open | `known_issue_a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | If a dispatcher with a wrong clock closes a restored caller's call, another desk can get a call that had ended, or lack one that had not. The test has a fast clock. One story with a slow clock, in which the later call is closed, passed. |
-| `untraced_gaps_after_restores` | Untested | | In one random story on an older build, two gaps stayed after their senders were restored. |
+| `slow_dispatcher_keeps_calls_apart` | Fixed | `a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | [Its file](bugs/slow_dispatcher_keeps_calls_apart.md) has the cause. |
+| `untraced_gaps_after_restores` | Not reproduced | `a_restored_sender_leaves_no_gap_once_all_that_she_sent_has_come` | Two gaps had stayed in one random story on an older build. None did in 2,000 seeded stories of a restored sender. |
 | `expired_or_missing_early_by_two_clocks` | Open | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
 | `text_after_block_is_folded` | Open | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
-| `closed_call_returns_as_open` | Open | `known_issue_a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | A closed call can come to another desk as new if its caller's phone was off for over 14 days. |
+| `closed_call_returns_as_open` | Fixed | `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` |  |
 | `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
 | `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. The app states that doubt, and the proof that it can't know has not been refuted. |
 | `resubmitted_emergency_unlisted` | Fixed | `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | [Its own file](bugs/resubmitted_emergency_unlisted.md) has the cause. |
@@ -103,7 +103,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `group_post_has_all_five_promises` | No bug | | Nothing is lost, and the gap in the group says that it may be for either conversation. |
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
 | `texts_refused_over_share` | No bug | | The sender is told, nothing saved is lost, and the share keeps room for others. |
-| `calls_keep_72_hours` | Open | `known_issue_a_call_has_the_lifetime_that_its_region_sets` | A call expires after 72 hours, whatever lifetime the region sets. |
+| `calls_keep_72_hours` | Fixed | `a_call_has_the_lifetime_that_its_region_sets` | [Its file](bugs/calls_keep_72_hours.md) has the cause. |
 | `plain_kiss_passes_duty` | Open | `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` | A plain KISS modem on a busy channel can pass its legal duty, as its node takes a waiting frame to have left. The proof that the node can't know has not been refuted. |
 | `slowest_texts_worse_than_before` | Speed work | | Those texts wait for a full channel. |
 | `emergency_slowdown_understated` | Fixed | | The page on performance gives both sets of seeds. |
@@ -134,7 +134,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `storm_refuses_four_times_as_many` | Speed work | | Each sender is told, and no emergency is refused. It was not traced. |
 | `moved_members_do_not_fall_back` | Fixed | `radios_that_a_split_moves_to_a_dead_tuning_fall_back` | [Its own file](bugs/moved_members_do_not_fall_back.md) has the cause. |
 | `emergency_for_a_dark_home` | Not reproduced | | In simulated storms, a few emergencies for residents whose homes were dark took up to 43 minutes. In 32 stories of eight nodes, with the reader's home dead, the slowest took 51 s. The storms were not played again, so it still counts as open. |
-| `gateway_dies_with_its_mirror` | Open | `known_issue_the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place` | If a gateway and its mirror go dark within a minute of each other, its texts wait behind later ones, which takes hours in a storm. |
+| `gateway_dies_with_its_mirror` | Fixed | `the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place` | [Its file](bugs/gateway_dies_with_its_mirror.md) has the cause. |
 | `wiped_node_sends_no_texts` | No bug | | A node that has lost [its record of airtime](duty-record.md) can't know that more would be legal. |
 | `restarted_relay_loses_shadows` | Fixed | `the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back` | [Its own file](bugs/restarted_relay_loses_shadows.md) has the cause. |
 | `text_lost_twice` | Untested | | A text that is lost twice with no sign of a fault waits 2 hours for its next copy, and then 8. |
