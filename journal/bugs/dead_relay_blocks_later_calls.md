@@ -6,7 +6,7 @@ Found by a tester, which is a model. 0.5.0 has it too.
 
 **Cause.** One note is under way at a time, and it is repeated after up to 12 hours. Only the loss of the gateway itself brings that forward.
 
-**Fix.** `desks/overdue.rs`. An urgent note that has left is repeated on either of two signs. A neighbour has missed one of its relays for four minutes, and routes now avoid that. Or no port has had a backlog for 90 s, which leaves nothing to explain the silence. Each repeat waits as long as all before it.
+**Fix.** `desks/overdue.rs`. An urgent note that has left is repeated on either of two signs. A neighbour has missed one of its relays for four minutes. Or no port has had a backlog for 90 s, which leaves nothing to explain the silence. Each repeat waits as long as all before it.
 
 **Tests.** The script, and `a_move_that_dies_with_a_relay_soon_goes_by_another_and_holds_up_no_later_one` in `harbor-faults`, on quiet and on busy air.
 
@@ -19,6 +19,7 @@ We then took any one neighbour's word at once. On jammed air that repeated notes
 | Never | 14.3 h |
 | At once | 17.4 h |
 | After a minute, if routes avoid it | 14.3 h, and up to 16.5 |
-| After four minutes, if routes avoid it | 13.5 h |
+| After four minutes, if routes avoid it | 13.5 h, but our own routes go on using a relay that only its far side has missed |
+| **After four minutes** | 14.4 h |
 
 **Cost.** A note for a gateway that has died unnoticed is repeated about ten times in a quiet day, where it was three times at 1% duty.

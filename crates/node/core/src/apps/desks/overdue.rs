@@ -47,13 +47,9 @@ impl Sent {
             (self.relays, self.here_at) = (cx.routes.relays(cx.now, self.journey), cx.now);
             return false;
         }
-        let (relays, missed) = (
-            cx.routes.relays(cx.now, self.journey),
-            Due::at(self.here_at)..Due::at(cx.now).minus(MISSED_TIME),
-        );
-        let mut avoided = self.relays.iter().filter(|relay| !relays.contains(relay));
+        let missed = Due::at(self.here_at)..Due::at(cx.now).minus(MISSED_TIME);
         let has_lost_relay =
-            avoided.any(|&relay| cx.routes.missed_since(relay).is_some_and(|at| missed.contains(&at)));
+            self.relays.iter().any(|&it| cx.routes.missed_since(it).is_some_and(|at| missed.contains(&at)));
         let Journey { target, sealed_bytes, .. } = self.journey;
         let crossing = cx.routes.estimate(cx.now, target, Lane::UrgentReceipt, sealed_bytes);
         let is_overdue = |(quiet_since, crossing): (Instant, Duration)| {
