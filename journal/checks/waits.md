@@ -11,6 +11,6 @@ The fault simulator excused any delay under a day, and its counties were always 
 | `splits` | From 301000, cut short before 400 | Four failures led to [two](../bugs/spare_round_not_repeated.md) [fixes](../bugs/split_county_by_air.md). In 301114, 301137, 301186 and 301254 a message was still never shown |
 | `pockets,travellers` | From 302000, cut short before 400 | None failed |
 
-In 301114 a neighbour hands a spare back to the part that sent it, where only a window with a wrong clock leads to the other. The other three are not traced.
+Those four have since been [traced and fixed](../bugs/split_county_strands_mail.md).
 
 The check was wrong twice. A sync that has begun outlasts the end of a slow disk, and an idle link may be too slow for a file. Neither check was run on 0.5.0.

@@ -150,6 +150,7 @@ fn span(seconds: f64) -> HumanDuration {
 pub fn border_words(state: BorderState) -> &'static str {
     match state {
         BorderState::Down => "down",
+        BorderState::BetweenWindows => "between windows",
         BorderState::Radio => "open by radio",
         BorderState::Ip => "open by link",
     }

@@ -15,10 +15,3 @@ fn known_issue_trial_214004122_settles_soon_after_its_backlog() {
     let settled = pass_of("214004122").settled;
     assert!(settled.as_secs() < 8 * 3600, "only late: all settled after {settled:?}");
 }
-
-/// Its spare for the other part of its county is handed back to the part that sent it, and not across a window.
-#[test]
-#[should_panic(expected = "was never shown")]
-fn known_issue_mail_passes_a_split_county_whose_parts_only_a_window_joins() {
-    play_open("301114");
-}

@@ -164,3 +164,19 @@ fn overlapping_runs_of_replaced_check_ins_are_no_sign_of_a_restore() {
 fn no_mail_of_trial_303034_waits_beside_its_links() {
     Script::load(&folder().with_file_name("late").join("303034")).unwrap().check_waits().unwrap();
 }
+
+/// Its spare for the other part of its county was handed back to the part that sent it, and not across a window.
+#[test]
+fn mail_passes_a_split_county_whose_parts_only_a_window_joins() {
+    play_open("301114");
+}
+
+#[test]
+fn mail_for_a_visitor_finds_her_shelter_from_another_part_of_a_split_county() {
+    ["301186", "301254"].into_iter().for_each(play_open);
+}
+
+#[test]
+fn mail_enters_the_other_part_of_a_split_county_far_from_its_target() {
+    play_open("301137");
+}

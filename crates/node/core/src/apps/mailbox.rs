@@ -15,6 +15,7 @@ use harbor_store::{Disk, Key};
 use super::Apps;
 use super::calls::{dispatcher, owners};
 use super::search::{SEARCH_TIME, is_spare};
+use crate::border::follow_sighting;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Place, Role, Second, Stage};
 use crate::whereabouts::{Claimant, Whereabouts, detours};
@@ -62,6 +63,7 @@ impl Apps {
         }
         if stage == Stage::Open && entry.to.home.is_abroad() {
             detours::follow_round(cx, key, entry);
+            follow_sighting(cx, key, entry);
         }
         let second = cx.custody.clock.second(cx.now);
         let mut until = term_end(second, entry, is_staying);

@@ -4,13 +4,14 @@
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
 //! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Mail that waits for
 //! `windows` also tries the ways that are open. Repairs `bypass` the counties that may have dropped them, and rolls' `repeats` are thinned.
-//! Senders are told of `impasses`, and their spares make further `rounds`.
+//! Senders are told of `impasses`, and their spares make further `rounds`, which `sightings` guide.
 
 mod bypass;
 mod impasses;
 mod repeats;
 mod rounds;
 mod shares;
+mod sightings;
 mod surplus;
 mod ways;
 mod windows;
@@ -30,6 +31,7 @@ pub use impasses::{Impasse, Impasses, outlook_past_borders, review_impasses};
 pub use repeats::Repeats;
 pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};
+pub use sightings::{Sightings, follow_sighting, note_passing};
 pub use surplus::Surplus;
 pub use ways::{Ways, by_way_of_home, send_spare_abroad, try_other_parts, turn_to_heir};
 

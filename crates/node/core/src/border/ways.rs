@@ -216,7 +216,7 @@ pub(super) fn send_round_again<D: Disk>(cx: &mut Context<D>, key: Key, entry: En
     }
 }
 
-fn is_dead_end<D>(cx: &Context<D>, entry: &Entry) -> bool {
+pub(super) fn is_dead_end<D>(cx: &Context<D>, entry: &Entry) -> bool {
     cx.routes.graph().plan().region.code().is_some_and(|code| entry.trail.dead_ends.contains(&Some(code)))
 }
 

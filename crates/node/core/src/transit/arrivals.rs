@@ -12,7 +12,7 @@ use super::refusals::SHORTEST_REST;
 use super::standoffs::can_stand_off;
 use super::{Handed, Transit};
 use crate::apps::Apps;
-use crate::border::Border;
+use crate::border::{Border, note_passing};
 use crate::context::Context;
 use crate::custody::{Ack, Role};
 use crate::whereabouts::Whereabouts;
@@ -106,6 +106,9 @@ impl Transit {
                 cx.custody.take_in(now, bundle, || true);
             }
         } else {
+            if bundle.envelope.kind == Kind::Note {
+                note_passing(cx, &bundle.envelope);
+            }
             let charge = border.and_then(|border| self.shares.stamp(cx, border, &mut bundle));
             if charge.is_some() && self.repeats.has_taken(now, &bundle) {
                 cx.tally.drop("repeated_roll");

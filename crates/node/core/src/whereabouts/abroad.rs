@@ -66,6 +66,23 @@ pub(super) fn encode_roll<D>(cx: &Context<D>, ids: &[Sender]) -> Option<Vec<u8>>
     postcard::to_extend(&roll, vec![ROLL_V1]).ok()
 }
 
+/// The place and the residents of a roll or of proofs, unchecked.
+pub fn named_in<D>(cx: &Context<D>, note: &Envelope) -> Option<(NodeId, Vec<Sender>)> {
+    let (&form, body) = note.sealed.split_first()?;
+    let (place, ids) = match form & !CROWDED {
+        PROOFS_V1 => {
+            let (place, notes): Proofs = postcard::from_bytes(body).ok()?;
+            (place, Vec::from_iter(notes.iter().map(|(key, ..)| Sender::of(key))))
+        }
+        ROLL_V1 => {
+            let ((place, notes), _): Roll = postcard::from_bytes(body).ok()?;
+            (place, batches::stamps(&notes).map(|(id, _)| id).collect())
+        }
+        _ => return None,
+    };
+    (ids.len() <= MOST_NAMES).then(|| (local_name(cx, place), ids))
+}
+
 /// Only notes that were for the keeper get one.
 fn reply<D: Disk>(cx: &mut Context<D>, asked: Mailbox, shelter: NodeId, reply: &Reply) {
     if asked.hint == 0 && shelter.is_abroad() && *reply != Reply::default() {

@@ -247,7 +247,7 @@ pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) 
     cx.custody.take_in(cx.now, spare(bundle, place), || true).is_some()
 }
 
-fn spare(bundle: &Bundle, place: NodeId) -> Bundle {
+pub fn spare(bundle: &Bundle, place: NodeId) -> Bundle {
     let route = Course::to(place, Stage::Copy).onto(bundle.route.clone());
     let deferral = match bundle.envelope.kind {
         Kind::Emergency if bundle.lane() == Lane::Emergency => Deferral::NONE,

@@ -14,7 +14,7 @@ use super::coverage::Coverage;
 use super::crowds::Crowds;
 use super::{Note, WORD_LIFE};
 use crate::apps::AppId;
-use crate::border::Impasses;
+use crate::border::{Impasses, Sightings};
 use crate::custody::Sender;
 use crate::custody::record::RESIDENT_V1;
 
@@ -39,6 +39,7 @@ pub struct Directory {
     pub coverage: Coverage,
     pub crowds: Crowds,
     pub impasses: Impasses,
+    pub sightings: Sightings,
 }
 
 pub struct Resident {
@@ -132,6 +133,7 @@ impl Directory {
             coverage: Coverage::default(),
             crowds: Crowds::default(),
             impasses: Impasses::default(),
+            sightings: Sightings::default(),
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use harbor_bundle::app::{Outlook, ToApp, ToNode};
 use harbor_bundle::{Envelope, Instant, Kind};
+use harbor_node::BorderState;
 use harbor_region::{CountyCode, NodeId, Plan, Treaties};
 use harbor_stack::{Atlas, Input};
 
@@ -201,6 +202,20 @@ fn a_neighbours_file_passes_a_store_that_has_no_room_for_it() {
     let deliveries = rig.apps[pair[1].0].deliveries();
     assert!(deliveries.iter().any(|it| it.envelope.sealed == video.sealed));
     assert_eq!(rig.tally(1, "passed_unstored"), 1);
+}
+
+#[test]
+fn a_border_with_windows_is_down_only_once_it_has_missed_one() {
+    let mut rig =
+        Rig::counties(region(&[64; 2], &[(0, 1, &format!("{WIFI}\nevery_s = 600\nfor_s = 20"))]), "ab");
+    let state_after = |rig: &mut Rig, seconds| {
+        rig.run_s(seconds);
+        rig.status(0).node.borders[0].state
+    };
+    assert_eq!(state_after(&mut rig, 14), BorderState::Ip);
+    rig.cut(0);
+    assert_eq!(state_after(&mut rig, 500), BorderState::BetweenWindows);
+    assert_eq!(state_after(&mut rig, 500), BorderState::Down);
 }
 
 /// No IP path joins her gateway to the border while the neighbour's word comes, or its end.

@@ -37,13 +37,16 @@ const BOARDING: Duration = Duration::from_secs(300);
 /// Each has a distance for every gate.
 const MOST_BEARINGS: usize = 1024;
 
+/// A better one has a higher number. The wire goes by the order in which they stand here.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BorderState {
     #[default]
-    Down,
-    Radio,
-    Ip,
+    Down = 0,
+    Radio = 2,
+    Ip = 3,
+    /// A link is down, and has yet to miss a window.
+    BetweenWindows = 1,
 }
 
 /// Where a bundle should leave this county.
@@ -194,9 +197,11 @@ impl Choice<'_> {
             .guest_named(target)
             .and_then(|guest| Some((approaches.cost(tree, guest)?, 0, guest)));
         let part_cost = approaches.hop_cost / u64::from(RADIO_HOP);
+        // Any other guest of a county that has turned it back may be the very one that did.
+        let is_awaited = itself.is_some() && trail.dead_ends.contains(&target.county());
         let (cost, beyond, guest) = itself
             .into_iter()
-            .chain(by_gates)
+            .chain(by_gates.filter(|_| !is_awaited))
             .min_by_key(|&(cost, beyond, _)| cost + u64::from(beyond) * part_cost)?;
         let mut step = tree.step(guest)?;
         step.wait += approaches.hop * (beyond / RADIO_HOP);
@@ -309,6 +314,8 @@ impl Router {
     /// The best that is known to join this county to each neighbour.
     pub fn borders(&self) -> BTreeMap<CountyCode, BorderState> {
         let (Topology { graph, links, .. }, mut borders) = (&self.topology, BTreeMap::new());
+        let awaits_window =
+            |hop: Hop| graph.layout(hop.from).window().is_some() && links.state(hop) == Some(State::Closed);
         for guest in graph.plan.region.guests() {
             for (&to, county) in
                 graph.ports_of(guest.node).iter().zip(guest.name.county().into_iter().cycle())
@@ -321,6 +328,7 @@ impl Router {
                     }
                     true if links.state(hop) != Some(State::Down) => BorderState::Radio,
                     false if links.is_live(hop) && self.reaches(graph.port(hop.from).node) => BorderState::Ip,
+                    false if awaits_window(hop) => BorderState::BetweenWindows,
                     _ => BorderState::Down,
                 };
                 let best: &mut BorderState = borders.entry(county).or_default();

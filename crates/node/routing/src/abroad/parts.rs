@@ -91,8 +91,9 @@ impl Router {
             }
             let name =
                 graph.plan.region.code().filter(|_| !guests.is_empty()).map(|code| here.in_county(code));
-            // The chart itself shows the borders of a part that is whole districts.
-            let is_hidden = part != Part::Beyond || self.part(now, here) == Some(Part::Reached);
+            // The chart itself leads to a whole district's own borders. Any other may seem further off than ours.
+            let district = |node| graph.chart.as_ref().map(|chart| chart.district_of(node));
+            let is_hidden = part != Part::Beyond || district(here) != district(node);
             doors.extend(name.filter(|&name| is_hidden && self.has_route(now, name)));
             open.extend(
                 own.into_iter().map(|it| it.0).filter(|&it| seen.insert(it) && !self.has_route(now, it)),

@@ -1,0 +1,19 @@
+# Three more ways through a split county were not taken
+
+**Found by** the fault simulator's kind `splits`, in about one seed in a hundred.
+
+**How it showed.** A message was never shown, though a way was open for a day. Once shrunk, no trial needed more than one dead relay.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 301114 | A spare was bound for a node at the other part's border, whose window the neighbour had missed. The neighbour took the cheaper guest of that county, which had just sent it | Mail that a county has turned back, for one of its guests, waits for that very guest |
+| 301186, 301254 | Mail for a visitor went round to a node at the other part's border, and so no longer named her shelter. That node sent it back to her keeper | Nodes note the rolls that pass them (`border/sightings.rs`), and send a spare to the shelter that one names |
+| 301137 | The target lay some districts in from its part's border. By the chart the first part was nearer, so the neighbour handed it back | Spares go to that part's border nodes unless they are in the target's own district |
+
+**Tests.** The four trials, in `stranded.rs` of `harbor-faults`. Each failed without the fixes.
+
+**What was rejected.** A second target in a bundle's route would be exact. It needs a new form on links, on the air and on disk, and a roll that is not proved can safely earn a copy.
+
+**Cost.** Up to three more spares for such mail, and up to 16,384 sightings in a node's memory.
+
+**What is left.** The keeper never hears that a spare has been read. Its own copy goes on bouncing off the first part until it expires, and sends a further spare each time.
