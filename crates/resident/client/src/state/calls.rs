@@ -94,7 +94,7 @@ pub struct Timing {
 }
 
 /// The record of an earlier release ends before it.
-fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(rest: D) -> Result<T, D::Error> {
+pub fn if_stored<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(rest: D) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
 }
 

@@ -198,3 +198,22 @@ fn a_call_has_the_lifetime_that_its_region_sets() {
     assert_eq!(after_two, 1, "the control");
     assert_eq!(after_four, 1, "the call has expired");
 }
+
+/// Ana's clock is wrong, so only the first desk dates her words. Dev's clock and his gateway's are both a day behind that.
+#[test]
+fn a_desk_with_slow_clocks_reads_undated_words_in_order() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    [dev, ana].into_iter().for_each(|who| county.stop(who));
+    county.gateways_ahead = Duration::from_secs(86_400);
+    county.stop(maria);
+    county.apps[maria].wall_ahead = county.gateways_ahead;
+    [maria, ana].into_iter().for_each(|who| county.start(who));
+    let words = Vec::from_iter((1..=6).map(|step| format!("step {step}")));
+    for words in &words {
+        county.call(ana, words);
+        county.run_s(2);
+    }
+    county.gateways_ahead = Duration::ZERO;
+    county.start(dev);
+    assert_eq!(county.thread(dev, &words[0]), words);
+}

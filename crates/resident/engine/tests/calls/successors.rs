@@ -161,3 +161,17 @@ fn a_successor_has_the_name_that_went_ahead_of_a_call() {
         assert_eq!((&*shown.name, shown.call.unwrap().name.as_deref()), ("Ana", Some("Ana")), "{was_shown}");
     }
 }
+
+#[test]
+fn of_two_who_took_a_call_only_the_one_who_is_still_listed_has_it() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    [maria, dev].into_iter().for_each(|who| county.leave(who));
+    [maria, dev].into_iter().for_each(|who| county.mark(who, "help", Mark::Taken));
+    [maria, dev].into_iter().for_each(|who| county.start(who));
+    assert!(county.standing(maria, "help").unwrap().1.contains("Dev"));
+    county.revoke(dev);
+    county.run_s(5);
+    assert_eq!(county.standing(maria, "help"), by(Stage::Taken, "Maria"));
+    county.mark(maria, "help", Mark::Closed);
+}

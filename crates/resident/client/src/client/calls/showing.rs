@@ -10,6 +10,7 @@ use harbor_region::NodeId;
 use super::desk::Opened;
 use super::table::{Cause, Kept, Shown, Told, name_of};
 use super::{Client, earlier_by};
+use crate::clock::TOLERANCE;
 use crate::wire::{Remark, ToCaller};
 use crate::{CallEvent, Error, Mark, ShownCall, Storage};
 
@@ -39,10 +40,11 @@ impl<S: Storage> Client<S> {
                 unshown.push((self.age_of_word(now, name, word, &opened, cause), name, opened));
             }
         }
-        // Words from a clock that is a little fast have no age yet.
+        // Words from a clock that is faster than ours have no age yet.
         let later = Some(self.reckoned(now) + super::caller::MEMORY);
-        unshown
-            .sort_by_key(|(age, name, it)| (*name != kept.name, Reverse((*age, it.text.age(later, *age)))));
+        unshown.sort_by_key(|(age, name, it)| {
+            (*name != kept.name, Reverse((*age, it.text.age(later, *age))), kept.call.words[name].unix_s)
+        });
         let known = shown.len();
         for (age, name, opened) in unshown {
             // All of a call's words are one caller's, under whichever key each came.
@@ -66,7 +68,7 @@ impl<S: Storage> Client<S> {
             .map(Word::marks)
             .any(|marks| self.mark_of(&marks) == Mark::Taken && self.holders(&marks).contains(&me));
         for (place, (name, mut word)) in shown.into_iter().enumerate() {
-            let (before, is_new) = (word.told.clone(), place >= known);
+            let (before, takers, is_new) = (word.told.clone(), word.takers.clone(), place >= known);
             self.tell_changes(&kept.call, name, &mut word, cause != Cause::Deed);
             let claim =
                 kept.call.claims().find(|&(claimed, _)| claimed == name && word.told.marks.is_empty());
@@ -95,7 +97,7 @@ impl<S: Storage> Client<S> {
             if may_lack_marks && word.told.marks != before.marks {
                 self.send_marks_to_caller(now, &word);
             }
-            if is_new || word.told != before {
+            if is_new || word.told != before || word.takers != takers {
                 self.put_word(name, kept.name, Some(word));
             }
         }
@@ -161,6 +163,7 @@ impl<S: Storage> Client<S> {
             told,
             caller,
             sent: earlier_by(now, age),
+            takers: Vec::new(),
         })
     }
 
@@ -180,19 +183,20 @@ impl<S: Storage> Client<S> {
             self.tell(CallEvent::Elsewhere { call, desk: ResidentKey(other.key) });
         }
         let mark = self.mark_of(&marks);
-        if (mark, &marks) != (told.mark, &told.marks) {
+        let takers = if mark == Mark::Taken { self.holders(&marks) } else { Vec::new() };
+        if (mark, &marks, &takers) != (told.mark, &told.marks, &word.takers) {
             let by = match mark {
                 Mark::Closed => {
                     let closers = marks.holders().filter(|&by| marks.only(by).mark() == mark);
                     closers.map(|by| self.any_dispatcher(by)).collect()
                 }
-                Mark::New | Mark::Taken => self.holders(&marks),
+                Mark::New | Mark::Taken => takers.clone(),
             };
             self.tell(CallEvent::Marked { call, mark, by, unix_s: marks.unix_s() });
             if is_by_others && mark == Mark::New && told.mark != Mark::New {
                 self.tell(CallEvent::PutBack { call });
             }
-            (told.mark, told.marks) = (mark, marks);
+            (told.mark, told.marks, word.takers) = (mark, marks, takers);
         }
     }
 
@@ -209,11 +213,15 @@ impl<S: Storage> Client<S> {
         self.listed(&me.key).map_or(me.home, |mailbox| mailbox.home)
     }
 
-    /// Unix time as colleagues can agree on it, though one's own clock be wrong.
+    /// Unix time as colleagues can agree on it, though one's own clock be wrong, or one's gateway's. Unless the first is
+    /// known to be right, it is the middle one of those two and the latest among that gateway's neighbours.
     pub(super) fn reckoned(&self, now: Instant) -> Instant {
         // What the last gateway's clock read misses any time that the app has been closed since.
         match self.link.is_attached() {
-            true => self.true_time(now).unwrap_or_else(|| self.gateways_wall(now)),
+            true => self.true_time(now).unwrap_or_else(|| {
+                let gateways = self.gateways_wall(now);
+                self.wall(now).min(self.neighbours_time(now).unwrap_or(gateways)).max(gateways)
+            }),
             false => self.wall(now),
         }
     }
@@ -239,8 +247,11 @@ impl<S: Storage> Client<S> {
                 (now - sent, [self.true_time(now), None])
             }
             _ => {
-                let counted_s = word.unix_s.map_or(0, |unix_s| self.reckoned_s(now).saturating_sub(unix_s));
-                (Duration::from_secs(counted_s.into()), [self.reckoned(now), self.wall(now)].map(Some))
+                let clocks = [self.reckoned(now), self.wall(now)];
+                let dated = word.unix_s.map(|unix_s| Instant::ZERO + Duration::from_secs(unix_s.into()));
+                let counted =
+                    dated.and_then(|at| Some(clocks.into_iter().find(|&unix| at <= unix + TOLERANCE)? - at));
+                (Duration::from_secs(counted.unwrap_or_default().as_secs()), clocks.map(Some))
             }
         };
         // A date that is yet to come is from a clock that was fast, or is read by one that is slow.

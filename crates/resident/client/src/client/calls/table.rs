@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use harbor_bundle::{Instant, Kind, Mailbox};
+use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
 use harbor_calls::{Call, MOST_WORDS, Marks, Name};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Client;
 use crate::seal::Secret;
-use crate::state::Table;
+use crate::state::{Table, if_stored};
 use crate::wire::Fix;
 use crate::{CallId, Error, Mark, Storage};
 
@@ -40,6 +40,9 @@ pub(super) struct Shown {
     pub caller: u64,
     /// When its age began.
     pub sent: Instant,
+    /// The listed dispatchers whose take has been told. A new plan can change them, and no mark.
+    #[serde(deserialize_with = "if_stored")]
+    pub takers: Vec<ResidentKey>,
 }
 
 /// What events have said of a word, so that each change is told once.

@@ -97,7 +97,7 @@ impl<S: Storage> Client<S> {
                 is_elsewhere: elsewhere.is_some(),
                 unplaced,
             };
-            Shown { id, mailbox, secret, told, caller, sent }
+            Shown { id, mailbox, secret, told, caller, sent, takers: Vec::new() }
         });
         self.put_word(name, kept.name, shown);
         self.put_kept(&kept);
