@@ -1,7 +1,7 @@
 //! A dispatcher's signature on the marks of a word, so that no gateway can take or close a call.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use harbor_region::Plan;
+use harbor_region::{Holder, Plan, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{Initials, Mark, Marks, Name, initials};
@@ -32,6 +32,8 @@ pub enum Source {
     /// The gateway from which a mirror, or another gateway of a desk that shows the call, first gets it. With no earlier marks to
     /// judge by, they trust it as that desk's apps have.
     FirstCopy,
+    /// The same for a desk that has yet to show it. That gateway may have been cut off while a revoked key was in use.
+    Handover,
     OtherGateway,
 }
 
@@ -78,13 +80,20 @@ impl Statement {
         Self { by: key.map_or(self.by, Signatory::Key), ..self }
     }
 
-    /// A thief may have a revoked dispatcher's key. So from afar it can only settle a word that she still holds by the
-    /// marks that are `known`, or make one need a person again.
+    /// A thief may have a former dispatcher's key. So from afar it can only settle a word that she still holds by the
+    /// marks that are `known`, or make one need a person again. She can't come to hold an open one that way.
     pub(crate) fn is_credible(&self, plan: &Plan, source: Source, word: Name, known: &Marks) -> bool {
         let Signatory::Key(key) = self.by else { return false };
-        let is_harmless = source != Source::OtherGateway
-            || known.holders().any(|holder| holder == initials(&key))
-            || self.marks.mark_among(plan.region.desks.iter().map(|desk| desk.key)) == Mark::New;
+        let mark = |marks: &Marks| marks.mark_among(plan.region.desks.iter().map(|desk| desk.key));
+        let is_harmless = match source {
+            Source::OwnGateway | Source::OwnApp | Source::FirstCopy => true,
+            Source::Handover if !plan.voids(&Holder { role: Role::Desk, name: "", key: &key }) => true,
+            Source::Handover | Source::OtherGateway => {
+                known.holders().any(|holder| holder == initials(&key))
+                    || mark(&self.marks) == Mark::New
+                        && (self.marks.holders().next().is_none() || mark(known) == Mark::Closed)
+            }
+        };
         let signature = Signature::from_components(self.signature[0], self.signature[1]);
         (self.is_by_listed(plan) || is_harmless && plan.has_retired_desk(&key))
             && VerifyingKey::from_bytes(&key)

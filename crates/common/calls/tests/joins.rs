@@ -98,3 +98,15 @@ fn a_flood_of_words_displaces_none() {
     call.join(&call.screen(flood, &plan(&[1], None), Source::OtherGateway));
     assert!(call.words.len() == MOST_WORDS && call.words.contains_key(&WORD));
 }
+
+#[test]
+fn from_afar_an_unlisted_key_cannot_take_a_word_so_as_to_close_it() {
+    let (later, mut call) = (plan(&[1], Some(&plan(&[1, 2], None))), word(WORD));
+    let mut thiefs = call.clone();
+    for next in [Mark::Taken, Mark::Closed] {
+        let statement = stated(mark(&thiefs, 2, next));
+        thiefs.join(&statement);
+        call.join(&call.screen(statement, &later, Source::OtherGateway));
+    }
+    assert!(call.needs_person(&later));
+}

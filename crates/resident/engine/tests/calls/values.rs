@@ -259,7 +259,7 @@ fn play(seed: u64, has_faults: bool) {
 
 #[test]
 fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
-    seeds(&[4010, 20040]).for_each(|seed| play(seed, false));
+    seeds(&[4010, 20040, 100_265]).for_each(|seed| play(seed, false));
 }
 
 #[test]
