@@ -10,10 +10,17 @@ use crate::store::{Profile, Run, Store};
 
 impl Engine {
     pub(super) fn load(&mut self) -> Result<(), Problem> {
+        self.load_as(Client::restored_from_backup)
+    }
+
+    fn load_as(
+        &mut self,
+        resume_restored: fn(&mut Client<Store>, harbor_bundle::Instant) -> Result<(), harbor_client::Error>,
+    ) -> Result<(), Problem> {
         let Profile { plan, identity, name, is_restored, is_walk_up, is_moved_out, shares_name, gives_name } =
             self.store.profile()?;
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
-        (self.name, self.is_walk_up, self.is_moved_out) = (name, is_walk_up, is_moved_out && !is_restored);
+        (self.name, self.is_walk_up, self.is_moved_out) = (name, is_walk_up, is_moved_out);
         (self.shares_name, self.gives_name) = (shares_name, gives_name);
         self.me = identity.as_ref().map(Identity::card);
         if let Some(mut identity) = identity {
@@ -22,7 +29,7 @@ impl Engine {
                 Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
             self.now = client.read_clocks(self.reading);
             if is_restored {
-                if is_moved_out { client.moved_in(self.now) } else { client.restored_from_backup(self.now) }?;
+                resume_restored(&mut client, self.now)?;
                 client.drive(self.now)?;
                 self.store.finish_restore()?;
             }
@@ -129,8 +136,9 @@ impl Engine {
         {
             backup.set_plan(&ours)?;
         }
+        let is_move = backup.profile()?.is_moved_out;
         self.store.restore(&backup)?;
-        self.load()
+        self.load_as(if is_move { Client::moved_in } else { Client::restored_from_backup })
     }
 
     fn chosen_region(&self) -> Result<&Region, Problem> {

@@ -78,6 +78,7 @@ impl Store {
         if backup.profile()?.is_moved_out {
             // No device has had mail since, so a gap still stands for a message on its way.
             backup.revise(|revisions| backup.skip_revisions(revisions))?;
+            backup.set_moved_out(false)?;
         } else {
             backup.take_over()?;
         }

@@ -88,6 +88,6 @@ impl Store {
     }
 
     pub fn finish_restore(&self) -> rusqlite::Result<()> {
-        self.run("UPDATE profile SET is_restored = 0, is_moved_out = 0", [])
+        self.run("UPDATE profile SET is_restored = 0", [])
     }
 }
