@@ -6,8 +6,8 @@ Found by a tester, which is a model.
 
 **Cause.** She answered the desk's question under a newer key for calls than the call's.
 
-**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app answers under the call's own key, with the name that she had already enrolled under it.
+**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app gives that word's name under the word's own key. It does the same if she has since changed her name or called without it.
 
 **Tests.** The script, and `a_successor_has_the_name_that_went_ahead_of_a_call` in the engine's `calls`.
 
-**What failed.** Sealing the word again under the present key. Any other letter from a desk ended that before it had left, as seed 4010 of `values.rs` showed.
+**What failed.** Sealing the word again under the present key. Any other letter from a desk ended that before it had left, as seed 4010 of `values.rs` showed. Enrolling again with her present name left a word unnamed if a later call had withdrawn it, as seed 100765 showed.

@@ -259,10 +259,10 @@ fn play(seed: u64, has_faults: bool) {
 
 #[test]
 fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
-    seeds(&[4010, 20040, 100_265]).for_each(|seed| play(seed, false));
+    seeds(&[4010, 20040, 100_265, 100_581, 100_765]).for_each(|seed| play(seed, false));
 }
 
 #[test]
 fn that_holds_through_power_cuts_dropped_links_and_restored_callers() {
-    seeds(&[]).for_each(|seed| play(seed, true));
+    seeds(&[100_369, 100_461]).for_each(|seed| play(seed, true));
 }

@@ -198,25 +198,23 @@ impl<S: Storage> Client<S> {
         self.enrol_as((&alias, self.registration()?.name), Vec::from_iter(desks), kind, errand)
     }
 
-    /// For a desk that lacks the name which went ahead of a word. It knows the word's ticket only under that word's key for
-    /// calls. A removed dispatcher may have an earlier key, so only the name that she could already read goes under it.
+    /// For a desk that lacks the name which went ahead of a word. Her name or the key for calls may have changed since, and
+    /// the desk then gets just that word's, under its own key. Whoever can read that has had the name already.
     pub(super) fn repeat_name(
         &mut self,
         desk: Option<Mailbox>,
         sealing: Option<(CallId, [u8; 32])>,
     ) -> Result<(), Error> {
-        let earlier = sealing.filter(|&(_, key)| Some(key) != self.call_key()).and_then(|(id, key)| {
-            Some((
-                self.alias_under(key)?,
-                self.calls.own.values().find(|it| it.is_known_as(id))?.draft.name.clone(),
-            ))
+        let present = (self.call_key(), self.registration()?.name);
+        let earlier = sealing.and_then(|(id, key)| {
+            let name = self.calls.own.values().find(|it| it.is_known_as(id))?.draft.name.clone();
+            let is_outdated = !name.is_empty() && (Some(key), &name) != (present.0, &present.1);
+            Some((id, self.alias_under(key).filter(|_| is_outdated)?, name))
         });
-        match earlier {
-            Some((alias, name)) => {
-                self.enrol_as((&alias, name), Vec::from_iter(desk), Kind::UrgentReceipt, None)
-            }
-            None => self.enrol_with(desk, Kind::UrgentReceipt, None),
-        }
+        let Some((id, alias, name)) = earlier else {
+            return self.enrol_with(desk, Kind::UrgentReceipt, None);
+        };
+        self.enrol_as((&alias, name), Vec::from_iter(desk), Kind::UrgentReceipt, Some(Errand::Name(id)))
     }
 
     fn enrol_as(
@@ -251,6 +249,10 @@ impl<S: Storage> Client<S> {
         let to = ReturnAddress::take(&mut rest)?.mailbox;
         let enrolment: Enrolment = wire::decode(rest)?;
         let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
+        if let Some(Errand::Name(word)) = errand {
+            let (ticket, _) = self.calls.roles[role].ticket_for(&secret, to);
+            return Ok(self.name_word_from(arrived.now, word, (to, ticket), cut_short(&enrolment.name))?);
+        }
         // Nodes take an answer that they have carried before for a repeat, so it has the stamp, which a restore changes.
         let stamp_ms = enrolment.stamp_ms;
         let enrolment = Some(enrolment).filter(|_| errand != Some(Errand::Ticket));

@@ -6,7 +6,8 @@ use harbor_calls::{Call, Initials};
 
 use super::Client;
 use super::desk::Opened;
-use super::table::{Cause, name_of};
+use super::table::{Cause, Kept, name_of};
+use crate::seal::Ticket;
 use crate::wire::{Remark, ToCaller};
 use crate::{CallId, Error, Storage};
 
@@ -62,6 +63,30 @@ impl<S: Storage> Client<S> {
             self.join(now, self.call_for(name_of(word.id), None)?, &Call::default(), Cause::Letter)?;
         }
         Ok(())
+    }
+
+    /// Only the app whose ticket a word has can say what name that stood for.
+    pub(super) fn name_word_from(
+        &mut self,
+        now: Instant,
+        word: CallId,
+        from: (Mailbox, Ticket),
+        name: &str,
+    ) -> Result<(), Error> {
+        let Kept { name: whole, mut call, .. } = self.kept(self.call_for(name_of(word), None)?)?;
+        let mut sealings = call.words.get(&name_of(word)).into_iter().flat_map(|it| &it.sealed);
+        let is_hers = sealings.any(|sealed| {
+            self.open_call(sealed).is_ok_and(|it| {
+                (it.id, (it.mailbox, it.ticket)) == (word, from)
+                    && it.text.name.is_none()
+                    && !it.is_nameless()
+            })
+        });
+        let is_wanted = is_hers && self.callers_names(&call).iter().all(|&(named, _)| named != word);
+        match self.seal_remark(&Remark::Caller { word, name: name.into() }).filter(|_| is_wanted) {
+            Some(remark) if call.add_remark(remark.clone()) => self.join(now, whole, &call, Cause::Deed),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn own_name(&self) -> Option<Remark> {
