@@ -13,5 +13,5 @@ If the call had arrived first, the desk's take and replies never showed. 85cb530
 
 **Test.** The script of this name, which also demands that the call comes once and that its take is shown.
 
-**Cost.** The first identity still has the call, so a desk gets it a second time once there is room again.
+**Cost.** The first identity still has the call, so a desk gets it a second time once there is room again, [unless it was closed](stand_in_doubles_waiting_call.md).
 The answer to a call that had gone before the disk filled waits at the gateway until then. Reading it from memory would confirm what isn't stored, and use the ratchet's keys twice after a reload.

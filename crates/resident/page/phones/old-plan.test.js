@@ -12,7 +12,7 @@ import { County, run, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { Website } from "./website.js";
 
-test("known_issue_a_full_phone_keeps_to_its_latest_plan", { todo: true }, async (context) => {
+test("a full phone keeps to its latest plan", async (context) => {
   const county = new County();
   await county.start();
   const [website, disk] = [new Website(county), county.path("disk")];

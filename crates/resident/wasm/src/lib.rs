@@ -164,6 +164,16 @@ impl Phone {
         Ok(())
     }
 
+    /// The latest, as it was signed.
+    pub fn plan(&mut self) -> Option<Vec<u8>> {
+        self.app.engine_mut().signed_plan().ok()?
+    }
+
+    /// As [`Device::give_up_calls`], with the JSON of their labels.
+    pub fn give_up_calls(&mut self, labels: &str) {
+        self.app.give_up_calls(self.host.now(), &serde_json::from_str::<Vec<_>>(labels).unwrap_or_default());
+    }
+
     /// A status comes before the answer to the command that changed it.
     pub fn command(&mut self, line: &str) {
         let outcome = line.parse().and_then(|input| self.execute(input));

@@ -78,7 +78,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn signed_plan(&self) -> Result<Option<Vec<u8>>, Problem> {
+    pub fn signed_plan(&self) -> Result<Option<Vec<u8>>, Problem> {
         match self.region.as_ref().and_then(|region| region.unsaved.clone()) {
             None => Ok(self.store.profile()?.plan),
             unsaved => Ok(unsaved),

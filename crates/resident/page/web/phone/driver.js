@@ -2,6 +2,7 @@
 
 import { hideAlerts } from "../alerts/board.js";
 import { closeChat, openChat } from "../route.js";
+import { noteCloses, noteTemporaryCall } from "./closed-calls.js";
 import { listen, noteGuests, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { followCallLink } from "./linked-call.js";
@@ -57,7 +58,7 @@ export async function attach(listener) {
     if (!("status" in output)) {
       const line = unanswered.shift() ?? "{}";
       output = standIn?.answer(line, output) ?? output;
-      if ("answer" in output) followCalls(line, output.answer);
+      if ("answer" in output) followCalls(line, output.answer, Boolean(standIn));
       const isUnstored = "problem" in output && output.problem.cause === "storage";
       const isStuck = isWalkUp && isUnstored && !standIn;
       if (isStuck && asCall(line)) return restart({ standIn: "full" });
@@ -83,11 +84,14 @@ export async function attach(listener) {
 /**
  * @param {string} line A command
  * @param {unknown} answer
+ * @param {boolean} isTemporary
  */
-function followCalls(line, answer) {
+function followCalls(line, answer, isTemporary) {
   if (isOfGuest(line)) return;
   const call = asCall(line);
-  if (call) return noteCall(call, /** @type {import("../types.js").Message} */ (answer));
+  const message = /** @type {import("../types.js").Message} */ (answer);
+  if (call && isTemporary) noteTemporaryCall(call, message);
+  if (call) return noteCall(call, message);
   const dispatch = [answer]
     .flat()
     .map(Object)
@@ -95,6 +99,7 @@ function followCalls(line, answer) {
   if (!dispatch) return;
   rememberDispatch(dispatch);
   noteProgress(dispatch);
+  if (isTemporary) noteCloses(dispatch);
 }
 
 function gatewayName() {

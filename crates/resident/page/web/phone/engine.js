@@ -1,5 +1,6 @@
 // Runs the engine's worker for as long as this tab is the newest. It starts on import, ahead of the page's views.
 
+import { closedCalls } from "./closed-calls.js";
 import { takeUpdate } from "./install.js";
 import { dial } from "./sockets.js";
 import { SITE, isWalkUp, keepEngine, script } from "./way.js";
@@ -80,7 +81,7 @@ function start(last = {}) {
   // One order may end it, and the rest of its batch are then void.
   worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach((order) => worker === own && obey(order));
   worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
-  started.then(() => own.postMessage({ site: SITE, keptPlan: plan, isWalkUp, ...last }));
+  started.then(() => own.postMessage({ site: SITE, keptPlan: plan, isWalkUp, closedCalls: closedCalls(), ...last }));
   compiledEngine().then((module) => own.postMessage({ module }));
 }
 

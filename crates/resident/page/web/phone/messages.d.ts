@@ -24,6 +24,8 @@ export type Start = Restart & {
   // The site's plan, so that it needn't be in reach.
   keptPlan?: Uint8Array<ArrayBuffer>;
   isWalkUp: boolean;
+  // The labels of those that a temporary identity has made, and a desk has closed.
+  closedCalls: number[];
 };
 
 // For a worker that only reads QR codes. It answers with the text, which is empty if there is none, or null once it has crashed.

@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::Device;
 use crate::Now;
-use crate::api::{Command, Placed, Problem, State};
+use crate::api::{Command, Label, Placed, Problem, State};
 use crate::link::App;
 use crate::link::place::{OWN, Plea};
 
@@ -64,6 +64,14 @@ impl Device {
                     self.app_mut(&network).map(|app| app.with_engine(now, |it| it.give_up_plea(now, &plea)));
                 }
             }
+        }
+    }
+
+    /// Stops those of these calls that still wait, as another identity has made them since and a desk has closed them.
+    pub fn give_up_calls(&mut self, now: Now, labels: &[Label]) {
+        for plea in self.home.engine.waiting_pleas().iter().filter(|plea| labels.contains(&plea.label)) {
+            // If the store is still full, the next start tries again.
+            _ = self.home.with_engine(now, |it| it.give_up_plea(now, plea));
         }
     }
 

@@ -10,6 +10,10 @@ export class Phone {
      * A status comes before the answer to the command that changed it.
      */
     command(line: string): void;
+    /**
+     * As [`Device::give_up_calls`], with the JSON of their labels.
+     */
+    give_up_calls(labels: string): void;
     heard(socket: number, record: Uint8Array | number[]): void;
     /**
      * Takes what came with the page: the plan, the address of the gateway that served it, and the JSON of
@@ -19,6 +23,10 @@ export class Phone {
     moved(): void;
     static open(host: any, is_walk_up: boolean): Phone;
     opened(socket: number): void;
+    /**
+     * The latest, as it was signed.
+     */
+    plan(): Uint8Array | undefined;
     /**
      * Returns the milliseconds until the next turn is due.
      */
@@ -37,11 +45,13 @@ export interface InitOutput {
     readonly __wbg_phone_free: (a: number, b: number) => void;
     readonly phone_closed: (a: number, b: number) => void;
     readonly phone_command: (a: number, b: number, c: number) => void;
+    readonly phone_give_up_calls: (a: number, b: number, c: number) => void;
     readonly phone_heard: (a: number, b: number, c: number, d: number) => void;
     readonly phone_introduce: (a: number, b: number, c: number, d: number, e: number, f: number, g: number) => [number, number];
     readonly phone_moved: (a: number) => void;
     readonly phone_open: (a: any, b: number) => [number, number, number];
     readonly phone_opened: (a: number, b: number) => void;
+    readonly phone_plan: (a: number) => [number, number];
     readonly phone_turn: (a: number) => number;
     readonly supply_model: (a: number, b: number) => number;
     readonly rust_sqlite_wasm_abort: () => void;

@@ -3,6 +3,7 @@
 import init, { Phone } from "../built/engine.js";
 import { Halt } from "./halt.js";
 import { openFleeting, openIndexed } from "./indexed.js";
+import { keepPlan, lastPlan } from "./last-plan.js";
 import { loadModel, noteSockets } from "./model.js";
 import { openOpfs } from "./opfs.js";
 import { scan } from "./scanner.js";
@@ -54,7 +55,7 @@ function unreachable() {
 }
 
 /** @param {Start} start */
-async function run({ site, keptPlan, isWalkUp, standIn, ...last }) {
+async function run({ site, keptPlan, isWalkUp, standIn, closedCalls, ...last }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
     standIn ? openFleeting(standIn) : isWalkUp ? openIndexed(last, halt) : openOpfs(),
@@ -87,6 +88,15 @@ async function run({ site, keptPlan, isWalkUp, standIn, ...last }) {
       throw disk.fleeting ? error : new Halt({ restart: { standIn: "unreadable" } });
     });
   held.push({ ready: true, fleeting: disk.fleeting });
+  const latest = disk.fleeting && !isWalkUp && (await lastPlan(site));
+  if (latest) {
+    try {
+      phone.introduce(latest, undefined, "");
+    } catch {
+      // A later release may have kept it.
+    }
+  }
+  phone.give_up_calls(JSON.stringify(closedCalls));
   if (plan) {
     phone.introduce(plan, isWalkUp ? new URL(site).origin : undefined, new TextDecoder().decode(names));
     setTimeout(() => loadModel(site).then(() => wake()), MODEL_DELAY_MS);
@@ -121,6 +131,7 @@ async function run({ site, keptPlan, isWalkUp, standIn, ...last }) {
     const timer = setTimeout(wake, inputs.length > 0 || isCommandDue() ? 0 : patienceMs);
     await disk.commit();
     if (held.length) postMessage(held.splice(0));
+    if (status && !isWalkUp && !disk.fleeting) keepPlan(site, JSON.parse(status).status.plan, () => phone.plan());
     await woken;
     clearTimeout(timer);
   }
