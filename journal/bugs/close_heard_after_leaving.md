@@ -6,7 +6,7 @@ Found by a review of the known issues, which a model made, and by seed 100265 of
 
 **Cause.** A gateway believes another's word of a former dispatcher's close only if it knew that she held the word.
 
-**Fix, for a call that moves.** A gateway's first copy of a call now keeps the marks of one who has only left the list. That gives a thief nothing: a captured gateway could already have a first copy trusted, by saying that the desk had shown it. That seed tests it.
+**Fix, for a call that moves.** A gateway's first copy of a word now keeps the marks of one who has only left the list. That lets a thief close no word which the gateway has. A captured gateway could already have its first copy of a call trusted, by saying that the desk had shown it. It can now do the same with a later word, which then stands as closed among the call's others. That seed tests it.
 
 **What is left, and why no program can cure it.** Gateway B has a word with no mark, and the plan that drops Maria. Gateway A then sends her signed close.
 In one story she signed it while she was listed. In the other, someone with her key and A signed it afterwards, with the same date. Only Maria's app and A saw the true one, and in the second story both are the thief's, so they can make every byte that B gets in the first.

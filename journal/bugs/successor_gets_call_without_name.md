@@ -6,7 +6,7 @@ Found by a tester, which is a model.
 
 **Cause.** She answered the desk's question under a newer key for calls than the call's.
 
-**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app gives that word's name under the word's own key. It does the same if she has since changed her name or called without it.
+**Fix.** The call [keeps its name](restored_desk_loses_callers_name.md). If no desk that knew the name has had it, her app gives that word's name, with a tag under the word's own secret. It does the same if she has since changed her name or called without it.
 
 **Tests.** The script, and `a_successor_has_the_name_that_went_ahead_of_a_call` in the engine's `calls`.
 

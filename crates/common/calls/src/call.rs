@@ -173,10 +173,11 @@ impl Call {
             news.words.into_iter().partition(|(name, _)| self.words.contains_key(name));
         let words = old.into_iter().chain(fit(new, self.words.len(), MOST_WORDS)).map(|(name, word)| {
             let ours = self.words.get(&name).unwrap_or(&none);
+            let is_known = *ours != none || word.sealed.is_empty();
             let (marks, sealed) = (ours.marks(), word.sealed.into_iter().filter(is_small));
             let statements = word.statements.into_iter().take(MOST_STATEMENTS).filter(|it| {
                 (ours.statements.len() < MOST_STATEMENTS || it.marks.covers(&marks) && it.marks != marks)
-                    && it.is_credible(plan, source, name, &marks)
+                    && it.is_credible(plan, source, name, is_known.then_some(&marks))
             });
             let sealed = fit(sealed, ours.sealed.len(), MOST_SEALINGS).collect();
             (name, Word { sealed, unix_s: word.unix_s, statements: statements.collect() })

@@ -146,14 +146,13 @@ impl Replica {
     /// Joins what may be believed of another gateway's row, and returns what was new.
     pub fn hear(&mut self, from: NodeId, Row { part, extent }: Row, plan: &Plan) -> Call {
         let mut own_stops = part.stops.keys().filter(|stop| stop.gateway == self.me).peekable();
-        let source = if self.call.words.values().any(|word| !word.sealed.is_empty()) {
-            Source::OtherGateway
-        } else if own_stops.peek().is_none() || own_stops.any(|stop| part.shown_at.contains(&stop.desk)) {
-            Source::FirstCopy
-        } else {
-            Source::Handover
-        };
-        let credible = self.call.screen(part.clone(), plan, source);
+        let is_first = self.call.words.values().all(|word| word.sealed.is_empty())
+            && (own_stops.peek().is_none() || own_stops.any(|stop| part.shown_at.contains(&stop.desk)));
+        let credible = self.call.screen(
+            part.clone(),
+            plan,
+            if is_first { Source::FirstCopy } else { Source::OtherGateway },
+        );
         let row = Row { part: part.written_out(plan, &self.call), extent };
         self.has_doubts |= row.part.beyond(&self.call) != credible;
         self.hear_screened(from, &row, &credible)

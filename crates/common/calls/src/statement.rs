@@ -32,8 +32,6 @@ pub enum Source {
     /// The gateway from which a mirror, or another gateway of a desk that shows the call, first gets it. With no earlier marks to
     /// judge by, they trust it as that desk's apps have.
     FirstCopy,
-    /// The same for a desk that has yet to show it. That gateway may have been cut off while a revoked key was in use.
-    Handover,
     OtherGateway,
 }
 
@@ -82,18 +80,15 @@ impl Statement {
 
     /// A thief may have a former dispatcher's key. So from afar it can only settle a word that she still holds by the
     /// marks that are `known`, or make one need a person again. She can't come to hold an open one that way.
-    pub(crate) fn is_credible(&self, plan: &Plan, source: Source, word: Name, known: &Marks) -> bool {
+    /// No marks are known of a word that comes here with this statement. Only a revoked key is doubted then.
+    pub(crate) fn is_credible(&self, plan: &Plan, source: Source, word: Name, known: Option<&Marks>) -> bool {
         let Signatory::Key(key) = self.by else { return false };
         let mark = |marks: &Marks| marks.mark_among(plan.region.desks.iter().map(|desk| desk.key));
-        let is_harmless = match source {
-            Source::OwnGateway | Source::OwnApp | Source::FirstCopy => true,
-            Source::Handover if !plan.voids(&Holder { role: Role::Desk, name: "", key: &key }) => true,
-            Source::Handover | Source::OtherGateway => {
-                known.holders().any(|holder| holder == initials(&key))
-                    || mark(&self.marks) == Mark::New
-                        && (self.marks.holders().next().is_none() || mark(known) == Mark::Closed)
-            }
-        };
+        let is_harmless = source != Source::OtherGateway
+            || known.is_none() && !plan.voids(&Holder { role: Role::Desk, name: "", key: &key })
+            || known.is_some_and(|known| known.holders().any(|holder| holder == initials(&key)))
+            || mark(&self.marks) == Mark::New
+                && (self.marks.holders().next().is_none() || known.map(mark) == Some(Mark::Closed));
         let signature = Signature::from_components(self.signature[0], self.signature[1]);
         (self.is_by_listed(plan) || is_harmless && plan.has_retired_desk(&key))
             && VerifyingKey::from_bytes(&key)

@@ -270,8 +270,8 @@ pub enum Errand {
     Forgot,
     /// It wants only the ticket that it had under an earlier key for calls. It gives no name, as a dispatcher who has gone can read this.
     Ticket,
-    /// The name is only that of this word, whose desk has asked for it.
-    Name(CallId),
+    /// The name is only that of this word, whose desk has asked for it. The tag is of the name, under that word's secret.
+    Name(CallId, [u8; 8]),
 }
 
 /// Follows an [`Enrolled`] and its stamp, if this dispatcher has calls from that mailbox under other keys for calls.

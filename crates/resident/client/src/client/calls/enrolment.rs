@@ -7,7 +7,7 @@ use harbor_bundle::app::{Outlook, ToNode};
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::NodeKind;
 
-use super::{Arrived, Client, ENROLMENT, Stop, TO_CALLER};
+use super::{Arrived, Client, ENROLMENT, NAME, Stop, TO_CALLER};
 use crate::seal::{Alias, Grant, Key, Secret, pair_secret};
 use crate::state::{FORMER_ROW, REGISTRATION_ROW, Registration, Table};
 use crate::wire::{self, CallHeader, Enrolled, Enrolment, Errand, OtherKeys, ReturnAddress};
@@ -199,22 +199,26 @@ impl<S: Storage> Client<S> {
     }
 
     /// For a desk that lacks the name which went ahead of a word. Her name or the key for calls may have changed since, and
-    /// the desk then gets just that word's, under its own key. Whoever can read that has had the name already.
+    /// the desk then gets just that word's.
     pub(super) fn repeat_name(
         &mut self,
         desk: Option<Mailbox>,
-        sealing: Option<(CallId, [u8; 32])>,
+        (word, call_key): (CallId, Option<[u8; 32]>),
+        secret: &Secret,
     ) -> Result<(), Error> {
-        let present = (self.call_key(), self.registration()?.name);
-        let earlier = sealing.and_then(|(id, key)| {
-            let name = self.calls.own.values().find(|it| it.is_known_as(id))?.draft.name.clone();
-            let is_outdated = !name.is_empty() && (Some(key), &name) != (present.0, &present.1);
-            Some((id, self.alias_under(key).filter(|_| is_outdated)?, name))
-        });
-        let Some((id, alias, name)) = earlier else {
-            return self.enrol_with(desk, Kind::UrgentReceipt, None);
-        };
-        self.enrol_as((&alias, name), Vec::from_iter(desk), Kind::UrgentReceipt, Some(Errand::Name(id)))
+        let (present, call) =
+            (self.registration()?.name, self.calls.own.values().find(|it| it.is_known_as(word)));
+        // One that a desk has given back has lost both.
+        let own = call.map(|it| it.draft.name.clone()).filter(|name| !name.is_empty());
+        let is_current = own.as_ref() == Some(&present) && call_key == self.call_key();
+        let name = own.unwrap_or(present);
+        match self.alias_for_desks().filter(|_| !is_current && !name.is_empty()) {
+            Some(alias) => {
+                let errand = Errand::Name(word, secret.tag(NAME, name.as_bytes()));
+                self.enrol_as((&alias, name), Vec::from_iter(desk), Kind::UrgentReceipt, Some(errand))
+            }
+            None => self.enrol_with(desk, Kind::UrgentReceipt, None),
+        }
     }
 
     fn enrol_as(
@@ -249,9 +253,8 @@ impl<S: Storage> Client<S> {
         let to = ReturnAddress::take(&mut rest)?.mailbox;
         let enrolment: Enrolment = wire::decode(rest)?;
         let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
-        if let Some(Errand::Name(word)) = errand {
-            let (ticket, _) = self.calls.roles[role].ticket_for(&secret, to);
-            return Ok(self.name_word_from(arrived.now, word, (to, ticket), cut_short(&enrolment.name))?);
+        if let Some(Errand::Name(word, tag)) = errand {
+            return Ok(self.take_name(arrived.now, word, cut_short(&enrolment.name), tag)?);
         }
         // Nodes take an answer that they have carried before for a repeat, so it has the stamp, which a restore changes.
         let stamp_ms = enrolment.stamp_ms;

@@ -50,6 +50,7 @@ pub use enrolment::enrol;
 const CALL: &[u8] = b"call";
 const TO_CALLER: &[u8] = b"to caller";
 const ENROLMENT: &[u8] = b"enrolment";
+const NAME: &[u8] = b"name";
 
 /// A delivery about calls, with its header parsed. Nothing in it is known to be authentic.
 #[derive(Clone, Copy)]

@@ -4,10 +4,9 @@ use bytes::Bytes;
 use harbor_bundle::{Instant, Mailbox, ResidentKey};
 use harbor_calls::{Call, Initials};
 
-use super::Client;
 use super::desk::Opened;
 use super::table::{Cause, Kept, name_of};
-use crate::seal::Ticket;
+use super::{Client, NAME};
 use crate::wire::{Remark, ToCaller};
 use crate::{CallId, Error, Storage};
 
@@ -65,19 +64,19 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    /// Only the app whose ticket a word has can say what name that stood for.
-    pub(super) fn name_word_from(
+    /// Only one who has a word's secret can say what name went ahead of it.
+    pub(super) fn take_name(
         &mut self,
         now: Instant,
         word: CallId,
-        from: (Mailbox, Ticket),
         name: &str,
+        tag: [u8; 8],
     ) -> Result<(), Error> {
         let Kept { name: whole, mut call, .. } = self.kept(self.call_for(name_of(word), None)?)?;
         let mut sealings = call.words.get(&name_of(word)).into_iter().flat_map(|it| &it.sealed);
         let is_hers = sealings.any(|sealed| {
             self.open_call(sealed).is_ok_and(|it| {
-                (it.id, (it.mailbox, it.ticket)) == (word, from)
+                (it.id, it.secret.tag(NAME, name.as_bytes())) == (word, tag)
                     && it.text.name.is_none()
                     && !it.is_nameless()
             })

@@ -295,7 +295,7 @@ impl<S: Storage> Client<S> {
         match word {
             ToCaller::Shown => {}
             ToCaller::ShownAlone => listed.into_iter().for_each(|desk| self.send_rest(now, id, desk)),
-            ToCaller::ShownUnnamed => self.repeat_name(listed, sealing)?,
+            ToCaller::ShownUnnamed => self.repeat_name(listed, (id, sealing.map(|(_, key)| key)), &secret)?,
             ToCaller::ShownAndGranted(grant) => {
                 sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?
             }
