@@ -23,5 +23,7 @@ at(0, "ana", "call", "Second")
 for mark in "taken", "new":
     app("maria", "mark", mark, lines("maria", "calls")[0]["id"])
 assert until(lambda: len(lines("tom", "calls")) == 2, 150)
-read = [(it["text"], round((time.time() - it["written_at_ms"] / 1000) / 3600)) for it in lines("tom", "calls")]
+read = [
+    (it["text"], round((time.time() - it["written_at_ms"] / 1000) / 3600)) for it in lines("tom", "calls")
+]
 finish(read == [("First", 0), ("Second", 0)], "First and Second, each 0 hours old", read)
