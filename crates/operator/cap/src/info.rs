@@ -50,7 +50,7 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
 pub fn texts<'a>(infos: impl IntoIterator<Item = &'a Info>) -> Vec<(String, String)> {
     let mut languages = Vec::<(&str, Vec<(&[String], Vec<&str>)>)>::new();
     for Info { language, paragraphs, captions, .. } in infos {
-        let blocks = entry(&mut languages, language, |a, b| a.eq_ignore_ascii_case(b));
+        let blocks = entry(&mut languages, language, is_one_language);
         entry(blocks, paragraphs, PartialEq::eq).extend(captions.iter().map(String::as_str));
     }
     let block = |(paragraphs, mut captions): (&'a [String], Vec<&'a str>)| {
@@ -60,6 +60,14 @@ pub fn texts<'a>(infos: impl IntoIterator<Item = &'a Info>) -> Vec<(String, Stri
     };
     let text = |blocks: Vec<_>| Vec::from_iter(blocks.into_iter().flat_map(block)).join("\n\n");
     languages.into_iter().map(|(language, blocks)| (language.to_owned(), text(blocks))).collect()
+}
+
+/// A reader is shown one text, so `en` and `en-US` must not be two.
+fn is_one_language(a: &str, b: &str) -> bool {
+    let adds_country = |tag: &str, bare: &str| {
+        tag.rsplit_once('-').is_some_and(|(start, end)| end.len() == 2 && start.eq_ignore_ascii_case(bare))
+    };
+    a.eq_ignore_ascii_case(b) || adds_country(a, b) || adds_country(b, a)
 }
 
 /// The list under this key, which is added at the end if it is new.

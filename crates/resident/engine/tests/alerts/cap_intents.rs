@@ -116,3 +116,32 @@ fn an_update_that_two_alerters_open_across_a_cut_is_news_once() {
         assert_eq!(apps[2].news(), []);
     }
 }
+
+#[test]
+fn those_whose_part_of_an_update_takes_effect_later_keep_their_warning_until_it_is_issued() {
+    for updater in [0, 1] {
+        let mut apps = office();
+        assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Be ready", COAST)]));
+        spread(&mut apps);
+        let file = file_referring_to(("Update", 2), &[1], &[("Leave now", NORTH), ("Leave at nine", SOUTH)]);
+        let later = "<effective>2027-01-15T08:40:00-00:00</effective><headline>Leave at";
+        let file = Base64(String::from_utf8(file.0).unwrap().replace("<headline>Leave at", later).into());
+        apps[updater].ask(Command::IssueCap { file: file.clone(), everywhere: false, now_s: None }).unwrap();
+        spread(&mut apps);
+        assert_eq!(apps[2].news(), [(AlertState::Current, "Be ready")]);
+        let now_s = Some((WALL - Instant::ZERO).as_secs() as u32 + 2400);
+        apps[updater].ask(Command::IssueCap { file, everywhere: false, now_s }).unwrap();
+        spread(&mut apps);
+        assert_eq!(apps[2].news(), [(AlertState::Current, "Leave at nine")]);
+    }
+}
+
+#[test]
+fn blocks_whose_language_differs_only_by_naming_a_country_are_one_text() {
+    let (mut desk, _) = coast();
+    let file = file_referring_to(("Alert", 1), &[], &[("Leave", COAST), ("Boil water", COAST)]);
+    let file =
+        String::from_utf8(file.0).unwrap().replace("<headline>Boil", "<language>en</language><headline>Boil");
+    desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false, now_s: None }).unwrap();
+    assert_eq!(desk.engine.status().alerts[0].wordings[0].text, "Leave\n\nBoil water");
+}

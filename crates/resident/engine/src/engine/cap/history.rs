@@ -50,6 +50,9 @@ pub struct Record {
     pub wordless: Nodes,
     #[serde(default)]
     pub worded_until_s: u32,
+    /// The nodes that have no words yet, as their blocks take effect later.
+    #[serde(default)]
+    pub waiting: Nodes,
     #[serde(default)]
     pub codes: BTreeSet<String>,
 }

@@ -411,7 +411,12 @@ fn word(
     let parts = parts::divide(times, warnings, areas, unreplaced);
     if let Some(until_s) = parts.iter().map(|it| it.start_s + i64::from(it.lifetime_s)).min() {
         let area = record.nodes.clone().unwrap_or(all);
-        record.wordless = parts.iter().fold(area, |rest, part| &rest - &part.nodes);
+        let early =
+            warnings.iter().zip(areas).filter(|(it, _)| parts::early_minutes(times.now_s, it).is_some());
+        let is_waiting =
+            |node: &_| early.clone().any(|(_, area)| area.as_ref().is_none_or(|it| it.contains(node)));
+        (record.waiting, record.wordless) =
+            parts.iter().fold(area, |rest, part| &rest - &part.nodes).into_iter().partition(is_waiting);
         record.worded_until_s = narrow(until_s);
     }
     Ok(parts)

@@ -146,6 +146,7 @@ impl Steps {
                     true => Nodes::new(),
                     false => history.remains(&incident, it, left),
                 });
+            let nodes = &nodes | &(&standing.nodes & &record.waiting);
             if nodes.is_empty() {
                 self.cancels.push(standing.clone());
                 continue;
