@@ -33,6 +33,15 @@ export class Phone {
         wasm.phone_command(this.__wbg_ptr, ptr0, len0);
     }
     /**
+     * As [`Device::give_up_calls`], with the JSON of their labels.
+     * @param {string} labels
+     */
+    give_up_calls(labels) {
+        const ptr0 = passStringToWasm0(labels, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        const len0 = WASM_VECTOR_LEN;
+        wasm.phone_give_up_calls(this.__wbg_ptr, ptr0, len0);
+    }
+    /**
      * @param {number} socket
      * @param {Uint8Array | number[]} record
      */
@@ -89,6 +98,19 @@ export class Phone {
      */
     opened(socket) {
         wasm.phone_opened(this.__wbg_ptr, socket);
+    }
+    /**
+     * The latest, as it was signed.
+     * @returns {Uint8Array | undefined}
+     */
+    plan() {
+        const ret = wasm.phone_plan(this.__wbg_ptr);
+        let v1;
+        if (ret[0] !== 0) {
+            v1 = getArrayU8FromWasm0(ret[0], ret[1]).slice();
+            wasm.__wbindgen_free(ret[0], ret[1] * 1, 1);
+        }
+        return v1;
     }
     /**
      * Returns the milliseconds until the next turn is due.
