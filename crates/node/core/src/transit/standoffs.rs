@@ -85,8 +85,10 @@ impl Standoffs {
             && now - standoff.refused_at < BACKING_OFF
             && refused_for.min(now - standoff.since) >= patience;
         let is_backing_off = now < standoff.backs_off_until;
-        // A resident's own message would stay here for repair.
-        if entry.role != Role::Transit || !entry.needs_disk() || !is_due && !is_backing_off {
+        // A resident's own message would stay here for repair. A receipt is not barred, so it would come straight back.
+        let can_go_back =
+            entry.role == Role::Transit && entry.needs_disk() && entry.first_lane() != Lane::Receipt;
+        if !can_go_back || !is_due && !is_backing_off {
             return None;
         }
         let step = other_link(cx, journey, other)?;
