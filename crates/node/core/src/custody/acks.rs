@@ -69,7 +69,7 @@ impl<D: Disk> Custody<D> {
     /// True if the driver must start a sync.
     pub fn commit(&mut self, now: Instant) -> bool {
         self.recount_after_loss();
-        self.trim_releases(now);
+        self.write_releases(now);
         self.review_unstored(now);
         let will_write = self.store.deadline_ms().is_some_and(|due_ms| due_ms <= store_ms(now));
         if will_write && self.timekeeper.is_behind() || self.next_reading().is_some_and(|due| due <= now) {

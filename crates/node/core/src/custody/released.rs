@@ -27,8 +27,10 @@ pub struct Release {
 pub struct Released {
     /// Since the mirror last looked.
     fresh: Vec<Release>,
-    records: BTreeMap<BundleId, (Second, Key)>,
-    by_expiry: BTreeSet<(Second, Key, BundleId)>,
+    /// One has no key until the store takes it.
+    records: BTreeMap<BundleId, (Second, Option<Key>)>,
+    by_expiry: BTreeSet<(Second, BundleId)>,
+    unwritten: Vec<BundleId>,
 }
 
 impl Released {
@@ -37,9 +39,13 @@ impl Released {
         let fields = record.strip_prefix(&[RELEASE_V1]).and_then(|it| postcard::from_bytes(it).ok());
         let Some((id, expires_s)) = fields else { return false };
         let expires = Second::default() + Duration::from_secs(expires_s);
-        self.records.insert(id, (expires, key));
-        self.by_expiry.insert((expires, key, id));
+        self.insert(id, expires, Some(key));
         true
+    }
+
+    fn insert(&mut self, id: BundleId, expires: Second, key: Option<Key>) {
+        self.records.insert(id, (expires, key));
+        self.by_expiry.insert((expires, id));
     }
 }
 
@@ -65,13 +71,9 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn remember(&mut self, Release { id, expires, tag, .. }: Release) {
-        let record = postcard::to_extend(&(id, expires.uptime().as_secs()), vec![RELEASE_V1])
-            .expect("a release always encodes");
-        if !self.was_released(id)
-            && !self.is_origin_of(tag.fingerprint())
-            && let Ok(key) = self.store.put(&record)
-        {
-            self.released.replay(key, &record);
+        if !self.was_released(id) && !self.is_origin_of(tag.fingerprint()) {
+            self.released.insert(id, expires, None);
+            self.released.unwritten.push(id);
         }
     }
 
@@ -79,22 +81,31 @@ impl<D: Disk> Custody<D> {
         self.released.records.contains_key(&id)
     }
 
-    /// Its sender has submitted it again.
+    /// Its sender has submitted it again, or it need be remembered no longer.
     pub fn undo_release(&mut self, id: BundleId) {
         if let Some((expires, key)) = self.released.records.remove(&id) {
-            self.released.by_expiry.remove(&(expires, key, id));
-            self.store.remove(key);
+            self.released.by_expiry.remove(&(expires, id));
+            key.into_iter().for_each(|key| self.store.remove(key));
         }
     }
 
-    pub(super) fn trim_releases(&mut self, now: Instant) {
+    /// A full disk is freed by releases, so theirs must wait for that room.
+    pub(super) fn write_releases(&mut self, now: Instant) {
         let most = MOST.min((self.quota_bytes / QUOTA_BYTES_EACH) as usize);
-        while let Some(&(expires, key, id)) = self.released.by_expiry.first()
+        while let Some(&(expires, id)) = self.released.by_expiry.first()
             && (expires <= self.clock.second(now) || self.released.by_expiry.len() > most)
         {
             self.released.by_expiry.pop_first();
-            self.released.records.remove(&id);
-            self.store.remove(key);
+            self.undo_release(id);
+        }
+        while let Some(&id) = self.released.unwritten.last().filter(|_| !self.store.stats().failing) {
+            if let Some((expires, key @ None)) = self.released.records.get_mut(&id) {
+                let record = postcard::to_extend(&(id, expires.uptime().as_secs()), vec![RELEASE_V1])
+                    .expect("a release always encodes");
+                let Ok(written) = self.store.put(&record) else { return };
+                *key = Some(written);
+            }
+            self.released.unwritten.pop();
         }
     }
 }
@@ -107,6 +118,6 @@ mod tests {
     fn a_record_of_version_1_is_read() {
         let (mut released, id) = (Released::default(), BundleId(std::array::from_fn(|_| 7)));
         assert!(released.replay(Key(3), &[&[0x12][..], &id.0, &[0xac, 0x02]].concat()));
-        assert_eq!(released.records[&id], (Second::default() + Duration::from_secs(300), Key(3)));
+        assert_eq!(released.records[&id], (Second::default() + Duration::from_secs(300), Some(Key(3))));
     }
 }

@@ -57,6 +57,7 @@ pub struct Mirroring {
     scrub: Scrub<Key>,
     damaged_records: u64,
     pub folder: Option<FolderPost>,
+    folder_opened: Option<Instant>,
 }
 
 /// The letters that the driver carries to the second folder, and back.
@@ -69,6 +70,7 @@ pub struct FolderPost {
 impl Mirroring {
     /// Call it after each turn of routing and delivery.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
+        self.folder_opened = self.folder_opened.or(self.folder.as_ref().map(|_| cx.now));
         self.review_holders(cx);
         if self.next_search.take_if(|due| *due <= cx.now).is_some() {
             self.search(cx, apps);
@@ -268,7 +270,10 @@ impl Mirroring {
             if is_unheard && cx.now < due {
                 return;
             }
-            if is_unheard || release.is_from_before_start && ties::may_have_unmet_holder(cx) {
+            // A second folder opens late if its disk is full, and says nothing until then.
+            let may_be_unmet = self.folder_opened.is_none_or(|at| cx.now - at < ties::FIRST_MEETINGS)
+                || ties::may_have_unmet_holder(cx);
+            if is_unheard || release.is_from_before_start && may_be_unmet {
                 cx.custody.remember(release);
             }
             self.unheard.pop_front();

@@ -27,7 +27,7 @@ const TERMS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(3600
 /// By then its mirror has long acted.
 const NOTE_LIFE: Duration = Duration::from_secs(120);
 /// By then a node that has started has compared tables with the holders that are in reach.
-const FIRST_MEETINGS: Duration = Duration::from_secs(60);
+pub const FIRST_MEETINGS: Duration = Duration::from_secs(60);
 /// Of the nodes that could be the mirror, only so many are tried.
 const MOST_CANDIDATES: usize = 4;
 

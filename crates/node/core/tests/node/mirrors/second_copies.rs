@@ -264,3 +264,23 @@ fn a_text_that_is_saved_just_after_an_unnoticed_cut_is_in_the_second_folder() {
     run_with(&mut rig, &mut folder, 10);
     assert!(is_shown(&mut rig, bob, 0, &text));
 }
+
+#[test]
+fn a_second_folder_that_opens_late_hands_back_only_what_was_not_released() {
+    let mut rig = Rig::line(&[64]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 64 << 20, 1).unwrap();
+    let (ann, bob) = neighbours(&mut rig);
+    let [cancelled, kept] = [(); 2].map(|()| rig.post(ann, bob, Kind::Normal));
+    run_with(&mut rig, &mut folder, 5);
+    rig.restart(0);
+    rig.attach(ann, 0);
+    rig.node(0).disk_mut().set_capacity(Some(0));
+    rig.release(ann, cancelled.id());
+    rig.run_s(100);
+    rig.node(0).disk_mut().set_capacity(None);
+    rig.run_s(30);
+    rig.restart(0);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 10);
+    assert!(is_shown(&mut rig, bob, 0, &kept) && rig.apps[bob].copies_of(&cancelled) == 0);
+}
