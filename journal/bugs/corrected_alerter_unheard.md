@@ -12,4 +12,6 @@ Found by [the fault simulator](../fault-simulator.md), in trial 99001952, and tr
 
 **What is left.** An alert with an impossible date sounds however long its app was then closed. And a clock that lost less than the time since the last gateway, and is put right, gives the same readings as a right clock on a device that slept. That alert keeps its date, and ends that much early.
 
+**Cures that were weighed, and not built.** Giving such an alert its earliest possible date, and a doubt for the rest, would label a live order as perhaps expired in the commoner story, where the app was closed for a minute. Doubting every alert that waited in a closed app would sound stale orders under right clocks. A second reader, which is a model, showed that the two stories can be told apart: by a laptop's clock since its boot, and otherwise by asking the alerter. Each would take about 150 lines.
+
 **Tests.** `an_alert_sounds_although_its_slow_clock_was_put_right_while_it_waited` plays the trial. The three tests on `date_after_correction` in the client's `alert_threads.rs` show each rule, and the last guards against what was rejected.
