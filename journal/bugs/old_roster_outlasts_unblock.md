@@ -9,3 +9,5 @@
 **Fix.** A block from a roster is in doubt too. A later unblock takes back the labels after it, and forgets what was discarded meanwhile. Blocks that are recalled go into the app's own roster at once.
 
 **Tests.** `a_slow_roster_leaves_what_he_wrote_after_the_block_unfolded`, `what_an_old_rosters_block_discards_before_a_later_roster_lifts_it_is_shown_when_it_comes_again`, and the second restore in `a_block_that_began_and_ended_since_the_backup_still_holds_for_what_was_written_in_it`.
+
+A tester, which is a model, found the folding too, on real processes. Its script is `lifted_block_folds_later_need`.

@@ -130,7 +130,7 @@ pub enum Event {
         pos: u64,
     },
     /// A roster has told of a block that the backup lacks, at these Unix times. Whatever was written then and has been
-    /// shown already is as `MayBeFromBlock`.
+    /// shown since the restore is as `MayBeFromBlock`.
     RecalledBlock {
         from: ResidentKey,
         span: Range<Instant>,

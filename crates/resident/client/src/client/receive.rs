@@ -7,7 +7,7 @@ use super::Client;
 use crate::seal::{TAG_BYTES, pair_secret};
 use crate::state::Conversation;
 use crate::wire::{Extras, Form, Header, Sender};
-use crate::{Card, Discard, Error, Event, Storage};
+use crate::{Card, Discard, Error, Event, Storage, Trust};
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -163,9 +163,11 @@ impl<S: Storage> Client<S> {
 
     fn receive_from_stranger(&mut self, from: Introduced, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let pair = pair_secret(&self.identity, &from.card.key).ok_or(Discard::Unopened)?;
-        let conversation = self
-            .meet(from.card, self.trust_in_roster(&from.card.key)?, pair)
-            .map_err(|_| Discard::OverLimit)?;
+        let forgotten = self.forgotten_entry(&from.card.key)?;
+        let trust =
+            if forgotten.as_ref().is_some_and(|it| it.is_blocked) { Trust::Blocked } else { Trust::Stranger };
+        let mut conversation = self.meet(from.card, trust, pair).map_err(|_| Discard::OverLimit)?;
+        conversation.inbox.is_of_this_life = forgotten.is_none();
         self.receive_first(from, conversation, incoming)
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::ToNode;
-use harbor_bundle::{Instant, Kind};
+use harbor_bundle::{Instant, Kind, ResidentKey};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
@@ -154,6 +154,18 @@ impl<S: Storage> Client<S> {
             }
         }
         Ok(has_any)
+    }
+
+    /// What a roster says of someone who is met anew.
+    pub(super) fn forgotten_entry(&self, key: &ResidentKey) -> Result<Option<Entry>, Error> {
+        let rows = self.was_restored().then(|| self.records.rows(Table::Forgotten));
+        for row in rows.transpose()?.unwrap_or_default().into_iter().rev() {
+            let entry: Entry = self.records.get(Table::Forgotten, row)?;
+            if entry.card.key == *key {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
     }
 
     /// A stand-in may have been identified since, or we may have met its owner anew and never heard of the alias.

@@ -148,15 +148,4 @@ impl<S: Storage> Client<S> {
         self.records.put(Table::BlockedInBackup, handle.into(), &self.blocked(handle)?.len());
         Ok(())
     }
-
-    /// The trust of someone who is met anew. The device that a backup is from may have blocked them since.
-    pub(super) fn trust_in_roster(&self, key: &ResidentKey) -> Result<Trust, Error> {
-        let (rows, mut is_blocked) =
-            (self.was_restored().then(|| self.records.rows(Table::Forgotten)), false);
-        for row in rows.transpose()?.unwrap_or_default() {
-            let entry: Entry = self.records.get(Table::Forgotten, row)?;
-            is_blocked = if entry.card.key == *key { entry.is_blocked } else { is_blocked };
-        }
-        Ok(if is_blocked { Trust::Blocked } else { Trust::Stranger })
-    }
 }

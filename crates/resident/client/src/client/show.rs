@@ -185,7 +185,9 @@ impl<S: Storage> Client<S> {
             Change::Gap(positions) => {
                 self.events.push(Event::Pending { from, positions: positions.clone() });
                 // Who introduces themselves has had no receipt, and nor has one whom we first met after the restore.
-                let is_introduced = matches!(incoming.header.form, Form::Introduction { .. });
+                let is_introduced = matches!(incoming.header.form, Form::Introduction { .. })
+                    // Any second envelope has an introduction.
+                    && !entry.come.is_resealed;
                 // One that a block discarded stays unconfirmed, whatever was confirmed after it.
                 let is_unconfirmed = entry.settled > 0
                     && !self.has_discarded(conversation.handle, entry.settled.saturating_add(1))?

@@ -2,7 +2,7 @@
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Class, Kind};
-use harbor_client::{Draft, Event, Trust};
+use harbor_client::{Body, CheckIn, Draft, Event, Part, Trust};
 
 use crate::world::*;
 
@@ -340,4 +340,39 @@ fn what_an_old_rosters_block_discards_before_a_later_roster_lifts_it_is_shown_wh
         world.calm(2);
     }
     assert_eq!(shown(&world), [b"after it"]);
+}
+
+fn awaits_any(world: &World) -> bool {
+    assert_eq!(world.screen(B, A)[0], "?");
+    world.history(B).iter().any(|it| matches!(it, Event::Awaited { .. }))
+}
+
+#[test]
+fn what_her_lost_device_confirmed_is_not_awaited_though_its_sender_was_restored_too() {
+    let mut world = forgotten(Outlook::Fast, true);
+    world.restore(A, world.backup(A), true);
+    world.send(A, B, "after");
+    world.air.retain(Parcel::is_message);
+    world.flush();
+    assert!(!awaits_any(&world));
+}
+
+#[test]
+fn what_her_lost_device_confirmed_is_not_awaited_behind_a_check_in_that_was_brought_back() {
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    world.send(A, B, "confirmed");
+    world.flush();
+    let body = Body::pack(Class::Normal, b"safe").with(Part::CheckIn(CheckIn::default()));
+    let [_, mistake] = [(); 2].map(|()| {
+        let id = world.write_body(A, B, body.clone(), Draft::DEFAULT_LIFETIME);
+        world.pump(A);
+        id
+    });
+    world.restore(B, backup, true);
+    world.take_air();
+    world.apps[A].cancel_check_in(world.now, mistake, |_| Some(body.clone())).unwrap();
+    world.pump(A);
+    world.flush();
+    assert!(!awaits_any(&world));
 }

@@ -70,11 +70,14 @@ impl Store {
             Event::MayBeFromBlock { from, pos } => {
                 self.label_from_block(from, pos.cast_signed(), true, revisions)
             }
+            // What the backup has came before any block that it lacks, whatever the lost device's clock said.
             Event::RecalledBlock { from, span, holds } => {
                 let sql = "SELECT pos FROM message WHERE contact = ? AND state IN ('received', 'folded')
-                    AND may_be_from_block != ? AND written_at_ms BETWEEN ? AND ?";
+                    AND may_be_from_block != ? AND written_at_ms BETWEEN ? AND ?
+                    AND at_ms BETWEEN (SELECT restored_at_ms FROM profile) AND ?";
                 let [start, end] = [span.start, span.end].map(|it| (it.as_micros() / 1000).cast_signed());
-                let positions = self.rows(sql, (hex::encode(from.0), holds, start, end), |row| row.get(0))?;
+                let params = (hex::encode(from.0), holds, start, end, self.now_ms.get());
+                let positions = self.rows(sql, params, |row| row.get(0))?;
                 positions.into_iter().try_for_each(|pos| self.label_from_block(from, pos, *holds, revisions))
             }
             Event::Pending { from, positions } => {
