@@ -136,7 +136,7 @@ impl<S: Storage> Client<S> {
             self.recall_block(now, entry, stamp)?;
         }
         if let Some((entry, past)) = entries.first().zip(past) {
-            self.recall_past_blocks(entry, past)?;
+            self.recall_past_blocks(now, entry, past)?;
         }
         let mut has_any = false;
         for entry in entries {

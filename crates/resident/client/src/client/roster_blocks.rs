@@ -26,7 +26,7 @@ pub struct PastBlocks {
 
 impl PastBlocks {
     fn without(mut self, other: &Self) -> Self {
-        self.spans.retain(|it| !other.spans.contains(it));
+        self.spans.retain(|it| other.spans.iter().all(|other| other.start != it.start));
         self.discarded.retain(|it| !other.discarded.contains(it));
         self
     }
@@ -60,7 +60,10 @@ impl<S: Storage> Client<S> {
         let mut blocks = self.blocks(handle)?;
         blocks.pop_if(|_| is_blocked);
         let spans = blocks.iter().map(|it| it.began.wall..it.ended.wall).collect();
-        let discarded = self.blocked(handle)?.iter().filter_map(|it| it.fingerprint).collect();
+        // A block that was brought back may have ended, so what it has discarded since is not yet known to be from it.
+        let sure = self.records.find(Table::BlockedInBackup, handle.into())?.filter(|_| is_blocked);
+        let discarded = self.blocked(handle)?.into_iter().take(sure.unwrap_or(usize::MAX));
+        let discarded = discarded.filter_map(|it| it.fingerprint).collect();
         Ok(self.recalled_blocks(key)?.then(PastBlocks { spans, discarded }))
     }
 
@@ -71,7 +74,12 @@ impl<S: Storage> Client<S> {
         Ok((past.spans.iter().any(is_live) || entry.is_blocked && !past.discarded.is_empty()).then_some(past))
     }
 
-    pub(super) fn recall_past_blocks(&mut self, entry: &Entry, past: PastBlocks) -> Result<(), Error> {
+    pub(super) fn recall_past_blocks(
+        &mut self,
+        now: Instant,
+        entry: &Entry,
+        past: PastBlocks,
+    ) -> Result<(), Error> {
         let (from, known) = match self.handle_of_entry(entry)? {
             Some(handle) => {
                 let contact = self.book.read(&self.records, handle, |it| it.contact.clone())?;
@@ -80,7 +88,9 @@ impl<S: Storage> Client<S> {
             }
             None => (entry.card.key, self.recalled_blocks(&entry.card.key)?),
         };
-        let news = past.without(&known);
+        let (mut news, present) = (past.without(&known), self.wall(now).max(self.gateways_wall(now)));
+        // They have ended, however fast the lost device's clock was.
+        news.spans.iter_mut().for_each(|span| span.end = span.end.min(present));
         if news != PastBlocks::default() {
             let tell = |span: &Range<Instant>| Event::RecalledBlock { from, span: span.clone(), holds: true };
             self.events.staged.extend(news.spans.iter().map(tell));

@@ -376,3 +376,22 @@ fn what_her_lost_device_confirmed_is_not_awaited_behind_a_check_in_that_was_brou
     world.flush();
     assert!(!awaits_any(&world));
 }
+
+#[test]
+fn her_own_roster_keeps_nothing_away_that_a_lifted_block_discarded() {
+    let mut world = World::friends();
+    set_trust(&mut world, Trust::Blocked);
+    let backup = world.backup(B);
+    set_trust(&mut world, Trust::Accepted);
+    let roster = std::mem::take(&mut world.deposits).remove(&B).unwrap();
+    world.wait(secs(600));
+    world.restore(B, backup, true);
+    world.send(A, B, "after it");
+    world.flush();
+    world.restart(B);
+    roster.into_iter().for_each(|piece| world.tell(B, harbor_bundle::app::ToApp::Deposit(piece)));
+    world.pump(B);
+    world.restart(B);
+    world.calm(2);
+    assert_eq!(shown(&world), [b"after it"]);
+}
