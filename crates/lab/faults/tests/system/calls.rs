@@ -221,3 +221,20 @@ fn a_move_that_dies_with_a_relay_soon_goes_by_another_and_holds_up_no_later_one(
         }
     }
 }
+
+/// Bob's desk is unattended, and only the neighbour joins it to Cai's: at the border, and then a link further in.
+#[test]
+fn a_shown_call_goes_round_to_the_other_part_of_its_county() {
+    for (counties, door) in [("aba", 2), ("abaa", 2)] {
+        let last = counties.len() as u16 - 1;
+        let mut links = vec![(0, last, FIBER), (0, 1, WIFI), (1, door, WIFI)];
+        links.extend((door != last).then_some((door, last, WIFI)));
+        let mut story = Story::of_counties(counties, [0, 0], &links, &[]);
+        (story.desks, story.unattended, story.takers) = (vec![BOB, CAI], vec![BOB], vec![CAI]);
+        story.sever(0);
+        call(&mut story, 100);
+        story.go(599, ANN, 0);
+        let outcome = story.play(600, &[]);
+        assert!(matches!(shown(&outcome)[..], [(BOB, 100), (CAI, 160..200)]), "{:?}", shown(&outcome));
+    }
+}

@@ -53,6 +53,8 @@ pub struct Changes {
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
     /// What other gateways say of calls, each with the node that it was for.
     pub desk_notes: Vec<(NodeId, bytes::Bytes)>,
+    /// The same on their way out, for gateways that only a neighbour may reach.
+    pub notes_round: Vec<(NodeId, Vec<u8>)>,
 }
 
 impl Changes {

@@ -9,6 +9,7 @@ use harbor_region::NodeId;
 use harbor_store::Disk;
 
 use super::batches::{self, Batch, bundle, is_staying, post};
+use super::sealed::SEALED_DESK_NOTE_V1;
 use super::{Note, Whereabouts, crowds};
 use crate::context::Context;
 use crate::custody::Sender;
@@ -34,7 +35,7 @@ type Reply = (Vec<[u8; 8]>, Vec<([u8; 8], u64)>);
 
 /// Whether a border passes this note.
 pub fn crosses_borders(sealed: &[u8]) -> bool {
-    matches!(sealed.first(), Some(PROOFS_V1..=REPLY_V1))
+    matches!(sealed.first(), Some(&(PROOFS_V1..=REPLY_V1 | SEALED_DESK_NOTE_V1)))
 }
 
 pub(super) fn tells_of_moves(sealed: &[u8]) -> bool {

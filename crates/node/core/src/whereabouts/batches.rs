@@ -8,6 +8,7 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::directory::Resident;
+use super::sealed::SEALED_DESK_NOTE_V1;
 use super::{Directory, Note, WORD_LIFE, Whereabouts, abroad, crowds, gossip};
 use crate::border::Impasse;
 use crate::context::Context;
@@ -157,6 +158,7 @@ impl Whereabouts {
             Some((&DESK_NOTE_V1, _)) => {
                 cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
+            Some((&SEALED_DESK_NOTE_V1, _)) if self.open_desk_note(cx, envelope).is_some() => {}
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
             _ if let Some((impasse, has_ended)) = Impasse::decode(&envelope.sealed) => {
                 match has_ended {

@@ -31,6 +31,8 @@ use serde::{Deserialize, Serialize};
 use crate::apps::AppId;
 use crate::context::Context;
 use crate::custody::Sender;
+mod sealed;
+
 pub use abroad::crosses_borders;
 use announcing::Announcements;
 pub use batches::{DESK_NOTE_V1, tells_of_moves};
@@ -93,6 +95,7 @@ impl Whereabouts {
         self.gossip(cx);
         self.register.drive(cx);
         self.passes.drive(cx);
+        self.seal_desk_notes(cx);
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -3,7 +3,7 @@
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
 //! with it, and `peers` the other gateways and the mirror, with `overdue`. `moving` finds a person for each call that needs one, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
-//! `kin` brings together those that may be parts of one, and `carried` puts them on a USB stick.
+//! `kin` brings together those that may be parts of one, `carried` puts them on a USB stick, and `round` sends them through a neighbour.
 
 mod callers;
 mod carried;
@@ -12,6 +12,7 @@ mod kin;
 mod moving;
 mod overdue;
 mod peers;
+mod round;
 mod staff;
 mod stuck;
 mod table;
@@ -31,6 +32,7 @@ use crate::context::Context;
 use callers::Callers;
 use peers::Peers;
 pub(super) use peers::is_about_move;
+use round::Round;
 use staff::Staff;
 pub use table::Edition;
 use table::Table;
@@ -42,6 +44,7 @@ pub struct Desks {
     staff: Staff,
     peers: Peers,
     callers: Callers,
+    round: Round,
     /// Where the plan's dispatchers were known to work at the last look.
     places: BTreeSet<Stop>,
     has_new_plan: bool,
@@ -56,6 +59,7 @@ impl Desks {
             staff: Staff::new(now),
             peers: Peers::default(),
             callers: Callers::default(),
+            round: Round::default(),
             places: BTreeSet::new(),
             has_new_plan: false,
             last_look: now,
@@ -126,7 +130,7 @@ impl Desks {
                 self.table.touch_all();
             }
             self.table.forget_old(cx);
-            self.next_look = self.find_people(cx);
+            self.next_look = self.find_people(cx).into_iter().chain(self.send_round(cx)).min();
             self.peers.entrust(cx, &self.table);
         }
         while let Some(name) = self.table.poll_touched() {

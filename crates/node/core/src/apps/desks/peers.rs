@@ -203,6 +203,10 @@ impl Peers {
         Some(self.gone.get(&keeper).filter(|_| !cx.routes.reaches(keeper)).map_or(keeper, |&(heir, _)| heir))
     }
 
+    pub fn out_of_reach(&self) -> impl Iterator<Item = NodeId> {
+        self.gateways.iter().filter(|(_, gateway)| gateway.reach == Reach::None).map(|(&node, _)| node)
+    }
+
     /// A new router counts its epochs afresh.
     pub fn take_up_plan(&mut self) {
         self.epoch = None;
@@ -421,8 +425,12 @@ pub fn send<D: Disk>(cx: &mut Context<D>, node: NodeId, way: Way, note: &Note) -
     Some(id)
 }
 
+pub fn encode(from: NodeId, note: &Note) -> Vec<u8> {
+    postcard::to_allocvec(&(from, note)).expect("a note always encodes")
+}
+
 pub fn envelope<D>(cx: &Context<D>, node: NodeId, lifetime: Lifetime, note: &Note) -> Envelope {
-    let sealed = postcard::to_extend(&(cx.me, note), vec![DESK_NOTE_V1]).expect("a note always encodes");
+    let sealed = [vec![DESK_NOTE_V1], encode(cx.me, note)].concat();
     // No heir keeps a note with this hint.
     Envelope { to: Mailbox { home: node, hint: 1 }, kind: Kind::Note, lifetime, sealed: sealed.into() }
 }
