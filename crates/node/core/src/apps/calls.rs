@@ -182,7 +182,10 @@ impl Apps {
                 if is_due {
                     self.try_next_desk(cx, key, &mut held);
                 }
-                if held.sent_on.is_none() && stay >= Call::UNANSWERED {
+                if held.sent_on.is_none()
+                    && stay >= Call::UNANSWERED
+                    && !self.desks.is_seen_to(cx, held.print)
+                {
                     visitors.extend(evacuees(cx, &held));
                 }
                 visitors.into_iter().for_each(|(to, course)| give_to_visitor(cx, key, &mut held, to, course));

@@ -29,6 +29,8 @@ pub const WITHHELD_ROW: u64 = 7;
 pub const RESTORED_ROW: u64 = 9;
 /// The hints of the dispatchers who have been told our name.
 pub const HOLDERS_ROW: u64 = 12;
+/// The keys that plans have stopped listing, the latest last.
+pub const DROPPED_ROW: u64 = 15;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]

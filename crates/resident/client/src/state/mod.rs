@@ -19,9 +19,9 @@ mod version_4_series;
 pub use blocks::{Block, Blocked};
 pub use book::Book;
 pub use calls::{
-    Caller, Calls, DISPATCHERS_ROW, ERASED_ROW, FORMER_ROW, HEARD_ROW, HOLDERS_ROW, Heard, Letter, OwnCall,
-    Pursuit, REGISTRATION_ROW, RESTORED_ROW, ROLES_ROW, Registration, SealedCall, Timing, WITHHELD_ROW,
-    if_stored,
+    Caller, Calls, DISPATCHERS_ROW, DROPPED_ROW, ERASED_ROW, FORMER_ROW, HEARD_ROW, HOLDERS_ROW, Heard,
+    Letter, OwnCall, Pursuit, REGISTRATION_ROW, RESTORED_ROW, ROLES_ROW, Registration, SealedCall, Timing,
+    WITHHELD_ROW, if_stored,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Inbox, Prints};

@@ -10,6 +10,8 @@ use harbor_calls::Name;
 pub struct Syncing {
     /// The gateway has answered the latest list of our calls.
     pub is_even: bool,
+    /// Since it started, this app has listed its calls from abroad.
+    pub has_listed: bool,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.
     pub is_hidden: bool,
     pub is_said_hidden: bool,

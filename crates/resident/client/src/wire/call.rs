@@ -196,7 +196,7 @@ pub struct Reply {
     pub words: Bytes,
 }
 
-/// Only 0.4.0 and earlier sealed any but `Secrets` and `Part`.
+/// Only 0.4.0 and earlier sealed any before `Secrets`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDispatcher {
     /// How earlier releases shared a call with colleagues.
@@ -245,6 +245,8 @@ pub enum ToDispatcher {
     Secrets(Vec<[u8; 32]>),
     /// Of the call with this name, to or from a dispatcher who is abroad.
     Part(harbor_calls::Name, harbor_calls::Row),
+    /// The open calls of one who is abroad, and whose app may have been restored.
+    Lists(Vec<(harbor_calls::Name, harbor_calls::Digest)>),
 }
 
 /// Comes before the [`CallText`] of a call that a dispatcher has sealed in its caller's place.

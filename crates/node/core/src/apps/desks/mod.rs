@@ -106,6 +106,15 @@ impl Desks {
         }
     }
 
+    /// Whether the word with this print is known to be taken or closed.
+    pub(super) fn is_seen_to<D>(&self, cx: &Context<D>, print: u64) -> bool {
+        let entry = self.table.with_print(print).and_then(|name| self.table.exactly(name));
+        entry.into_iter().flat_map(|entry| entry.call().words.values()).any(|word| {
+            word.sealed.iter().any(|sealed| harbor_sync::print(sealed) == print)
+                && word.mark(cx.routes.graph().plan()) != harbor_calls::Mark::New
+        })
+    }
+
     pub(super) fn deadline(&self) -> Option<Instant> {
         [self.next_look, self.peers.deadline(), self.callers.deadline()].into_iter().flatten().min()
     }

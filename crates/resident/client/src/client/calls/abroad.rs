@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Kind};
-use harbor_calls::{Call, Extent, Initials, Name, Row, Word, initials};
+use harbor_calls::{Call, Digest, Extent, Initials, MOST_LISTED, Name, Row, Word, initials};
 use harbor_region::Desk;
 
 use super::Client;
@@ -84,7 +84,69 @@ impl<S: Storage> Client<S> {
                 self.put_kept(&kept);
             }
         }
+        self.list_calls(now)
+    }
+
+    /// An app that has just started may be behind, and has no gateway to compare with.
+    fn list_calls(&mut self, now: Instant) -> Result<(), Error> {
+        let Some(plan) = self.plan.clone().filter(|_| self.is_abroad()) else { return Ok(()) };
+        if !std::mem::replace(&mut self.calls.sync.has_listed, true) {
+            let open = self.live_calls()?.into_iter().rev().filter(|it| it.call.is_open(&plan));
+            let list = ToDispatcher::Lists(
+                open.take(MOST_LISTED).map(|it| (it.name, content_of(&it.call).digest())).collect(),
+            );
+            for desk in Vec::from_iter(self.other_dispatchers().cloned()) {
+                self.write_to_dispatcher(now, &desk, Kind::Normal, &list);
+            }
+        }
         Ok(())
+    }
+
+    /// Sends her each call that she lists otherwise, and each open one that she has had or holds, and doesn't list.
+    pub(super) fn hear_list(
+        &mut self,
+        now: Instant,
+        from: &Desk,
+        listed: &[(Name, Digest)],
+    ) -> Result<(), Error> {
+        let (her, Some(plan)) = (initials(&from.key), self.plan.clone()) else { return Ok(()) };
+        let listed = BTreeMap::from_iter(listed.iter().copied());
+        for Kept { name, call, .. } in self.live_calls()?.into_iter().filter(|it| has_words(&it.call)) {
+            let is_hers = || {
+                self.crossings(&call).contains_key(&her)
+                    || call.words.values().any(|it| it.marks().holders().any(|by| by == her))
+            };
+            let ours = content_of(&call);
+            if listed
+                .get(&name)
+                .map_or_else(|| call.is_open(&plan) && is_hers(), |&hers| hers != ours.digest())
+            {
+                self.write_part(now, from, (name, &call), ours, Extent::Whole);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a letter from a dispatcher whom the plan has since dropped. A thief may have written it, so it settles nothing.
+    /// But anyone may hand a desk a word, and one that she had taken may be nowhere else.
+    pub(super) fn hear_left_words(&mut self, now: Instant, row: Row) -> Result<(), Error> {
+        let open = row.part.words.into_iter().filter(|(_, word)| word.marks().mark() != Mark::Closed);
+        for (word, Word { sealed, .. }) in open {
+            let bare = Word { sealed, ..Word::default() };
+            let Some(opened) = self.open_word(word, &bare).filter(|it| it.retold_caller.is_none()) else {
+                continue;
+            };
+            self.join_part(now, self.call_for(word, opened.text.follows)?, Call::of_word(word, bare))?;
+        }
+        Ok(())
+    }
+
+    fn join_part(&mut self, now: Instant, name: Name, mut part: Call) -> Result<(), Error> {
+        // Every desk has had this letter, and no gateway knows of the others.
+        if has_words(&part) && !self.is_abroad() && !has_words(&self.kept(self.call_for(name, None)?)?.call) {
+            part.join(&self.tried_everywhere());
+        }
+        self.hear_of_call(now, name, part, None, Cause::Letter)
     }
 
     /// Writes what a call has beyond `known` to those whom no gateway tells.
@@ -132,12 +194,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn hear_part(&mut self, now: Instant, from: &Desk, name: Name, row: Row) -> Result<(), Error> {
         let (Row { part: theirs, extent }, Some(plan)) = (row, self.plan.clone()) else { return Ok(()) };
-        let mut part = theirs.clone();
-        // Every desk has had this letter, and no gateway knows of the others.
-        if has_words(&part) && !self.is_abroad() && !has_words(&self.kept(self.call_for(name, None)?)?.call) {
-            part.join(&self.tried_everywhere());
-        }
-        self.hear_of_call(now, name, part, None, Cause::Letter)?;
+        self.join_part(now, name, theirs.clone())?;
         let Kept { name, call, .. } = self.kept(self.call_for(name, None)?)?;
         let ours = content_of(&call);
         match extent {

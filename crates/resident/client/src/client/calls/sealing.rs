@@ -118,7 +118,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// A region that shortens its messages' lives to save room doesn't shorten a call's.
-    fn call_lifetime(&self) -> Lifetime {
+    pub(super) fn call_lifetime(&self) -> Lifetime {
         let regions = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.region.lifetime());
         Lifetime::at_least(regions.max(Draft::DEFAULT_LIFETIME))
     }

@@ -2,17 +2,19 @@
 //! newcomer gets the latter in a letter from each other dispatcher.
 
 use harbor_bundle::app::ToNode;
-use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
+use harbor_bundle::{Envelope, Instant, Kind, Mailbox, ResidentKey};
 use harbor_region::{Desk, Plan};
 
 use super::{Arrived, Client, Stop};
 use crate::seal::{Key, Role, Secret, pair_secret};
-use crate::state::{DISPATCHERS_ROW, ROLES_ROW, Table};
+use crate::state::{DISPATCHERS_ROW, DROPPED_ROW, ROLES_ROW, Table};
 use crate::wire::{self, CallHeader, ToDispatcher};
 use crate::{Discard, Error, Purpose, Storage};
 
 /// The generations of the dispatchers' secret that still open a call. Each costs a forgery one key agreement.
 const MOST_ROLES: usize = 32;
+/// More than leave in a letter's lifetime.
+const MOST_DROPPED: usize = 256;
 
 /// Each direction has its own, apart from those of the two dispatchers' conversation.
 fn key_between(pair: &Secret, from: &[u8; 32]) -> Key {
@@ -49,6 +51,15 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         self.records.put(Table::Dispatch, DISPATCHERS_ROW, &listed);
+        let mut dropped: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, DROPPED_ROW)?;
+        dropped.extend(known.iter().filter(|key| !listed.contains(key)));
+        if !dropped.is_empty() {
+            self.records.put(
+                Table::Dispatch,
+                DROPPED_ROW,
+                &&dropped[dropped.len().saturating_sub(MOST_DROPPED)..],
+            );
+        }
         let given = Vec::from_iter(plan.call_secrets(&self.identity.signing).take(MOST_ROLES));
         let mut secrets: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, ROLES_ROW)?;
         secrets.retain(|secret| !given.contains(secret));
@@ -69,31 +80,39 @@ impl<S: Storage> Client<S> {
         self.stats.spend(Purpose::Dispatch, sealed.len());
         let fits = |kind: &Kind| sealed.len() <= kind.largest_sealed_bytes();
         let kind = [kind, Kind::Normal].into_iter().find(fits).unwrap_or(Kind::Bulk);
-        let envelope = Envelope { to: Mailbox::of(desk), kind, lifetime: Lifetime::DEFAULT, sealed };
+        let envelope = Envelope { to: Mailbox::of(desk), kind, lifetime: self.call_lifetime(), sealed };
         self.send_letter(now, envelope, &pair, None);
     }
 
     /// With the secret that the two share. Only a dispatcher whom the present plan lists is heard.
     pub(super) fn open_from_dispatcher(&self, whole: &[u8]) -> Option<(Desk, Secret, ToDispatcher)> {
-        let mut sealed = whole;
-        let header @ CallHeader::ToDispatcher(hint) = CallHeader::take_letter(&mut sealed)? else {
-            return None;
-        };
-        self.desks().iter().filter(|desk| self.is_dispatcher() && Mailbox::of(desk).hint == hint).find_map(
-            |desk| {
-                let pair = pair_secret(&self.identity, &ResidentKey(desk.key))?;
-                let plain = key_between(&pair, &desk.key).open_loose(&header.encode(), 0, sealed)?;
-                Some((desk.clone(), pair, wire::decode(&plain).ok()?))
-            },
-        )
+        self.desks()
+            .iter()
+            .find_map(|desk| self.open_letter(whole, desk.key).map(|it| (desk.clone(), it.0, it.1)))
+    }
+
+    fn open_letter(&self, mut sealed: &[u8], from: [u8; 32]) -> Option<(Secret, ToDispatcher)> {
+        let header = CallHeader::take_letter(&mut sealed).filter(|_| self.is_dispatcher())?;
+        let hint = ResidentKey(from).mailbox(self.card().home).hint;
+        let pair = (header == CallHeader::ToDispatcher(hint))
+            .then(|| pair_secret(&self.identity, &ResidentKey(from)))??;
+        let plain = key_between(&pair, &from).open_loose(&header.encode(), 0, sealed)?;
+        Some((pair, wire::decode(&plain).ok()?))
     }
 
     pub(super) fn receive_from_dispatcher(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
-        let (desk, pair, word) =
-            self.open_from_dispatcher(&arrived.delivery.envelope.sealed).ok_or(Discard::Unopened)?;
+        let whole = &arrived.delivery.envelope.sealed;
+        let Some((desk, pair, word)) = self.open_from_dispatcher(whole) else {
+            let dropped: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, DROPPED_ROW)?;
+            return match dropped.into_iter().find_map(|key| self.open_letter(whole, key)) {
+                Some((_, ToDispatcher::Part(_, row))) => Ok(self.hear_left_words(arrived.now, row)?),
+                _ => Err(Discard::Unopened.into()),
+            };
+        };
         match word {
             ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
             ToDispatcher::Part(name, row) => self.hear_part(arrived.now, &desk, name, row)?,
+            ToDispatcher::Lists(listed) => self.hear_list(arrived.now, &desk, &listed)?,
             earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
         }
         // A gateway of 0.4.0 sent what a dispatcher had left for herself.
