@@ -220,6 +220,13 @@ impl Router {
         way.iter().filter_map(|hop| links.last_loss(graph, hop.to)).max_by_key(|loss| loss.at)
     }
 
+    /// The same for the target, and for the node before it, which may be the only one to hear it start.
+    pub fn last_loss_at_end(&mut self, now: Instant, target: NodeId) -> Option<Loss> {
+        let witness =
+            self.shortest_way(now, text_for(target)).get(1).map(|hop| self.graph().port(hop.to).node);
+        witness.into_iter().chain([target]).filter_map(|it| self.last_loss_of(it)).max_by_key(|loss| loss.at)
+    }
+
     /// The same for one node alone.
     pub fn last_loss_of(&self, node: NodeId) -> Option<Loss> {
         let Topology { graph, links, .. } = &self.topology;

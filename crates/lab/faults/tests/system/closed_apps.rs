@@ -191,8 +191,7 @@ fn a_text_gets_a_last_copy_though_nobody_is_left_to_tell_of_its_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the text waits for a probe")]
-fn known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again() {
+fn a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again() {
     for at_s in [3, 5, 7].map(|hour| hour * HOUR_S) {
         let shown_s =
             shown_beyond_a_relay_s(|story| restart(story, at_s, &[1, 2], StartDisk::Empty), at_s + 60);
@@ -203,8 +202,7 @@ fn known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again() {
 
 /// Its origin misses the news. One text goes as a probe, and Ann's closed app can't say that it was answered.
 #[test]
-#[should_panic(expected = "the others wait for a later probe")]
-fn known_issue_a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again() {
+fn a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again() {
     let last_shown_s = |is_origin_off| {
         let mut story = Story::new([0, 2], &[(0, 1, FIBER)], &[&[1, 2]]);
         close(&mut story, 30, BOB);

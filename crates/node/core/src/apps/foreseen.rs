@@ -119,6 +119,9 @@ impl Foreseen {
         let [first, last] = [u8::MIN, u8::MAX].map(|fill| {
             Sender(std::array::from_fn(|place| *to.hint.to_le_bytes().get(place).unwrap_or(&fill)))
         });
+        if self.of(first, last).next().is_none() && !cx.directory.is_attended(to) {
+            cx.changes.unread_receipts.push(to);
+        }
         for (sender, (foresight, attached)) in self.of(first, last) {
             for (foreseen, places) in &foresight.receipts {
                 if foreseen.0.starts_with(&fingerprint.0.to_be_bytes()) {

@@ -37,8 +37,8 @@ pub struct Evidence {
     slowest_receipt: (Duration, Second),
     /// The homes of kept copies that have no route, and since when that has been known.
     gone_homes: BTreeMap<NodeId, Second>,
-    /// The mailboxes that have not answered a probe, and when that left.
-    probed: FxHashMap<Mailbox, Second>,
+    /// The mailboxes that have not answered a probe, with when that left and the hint of its sender.
+    probed: FxHashMap<Mailbox, (Second, u16)>,
     /// The copies that left before this have had [`CROSSING`] with no backlog.
     crossed_before: Second,
     /// For this round of the sweep, by target: when a node on the way was last found down.
@@ -65,8 +65,13 @@ impl Evidence {
         }
     }
 
-    pub fn note_probe(&mut self, second: Second, entry: &Entry) {
-        self.probed.extend((entry.lane != Lane::Bulk).then_some((entry.to, second)));
+    /// A receipt for this mailbox has come that nobody here can read. It may answer any probe of hers.
+    pub fn note_unread_receipt(&mut self, to: Mailbox) {
+        self.probed.retain(|_, (_, hint)| *hint != to.hint);
+    }
+
+    pub fn note_probe(&mut self, second: Second, entry: &Entry, sender: Mailbox) {
+        self.probed.extend((entry.lane != Lane::Bulk).then_some((entry.to, (second, sender.hint))));
     }
 
     /// One probe shows whether an app is open, so its other mail waits a while for that answer.
@@ -96,7 +101,7 @@ impl Evidence {
         {
             self.crossed_before = Second::after(second.uptime().saturating_sub(CROSSING));
         }
-        self.probed.retain(|_, at| second - *at < LATER_PROBES[0]);
+        self.probed.retain(|_, (at, _)| second - *at < LATER_PROBES[0]);
         self.has_lost_origin = self.first_origins.iter().any(|&node| !cx.routes.has_route(cx.now, node));
         if has_new_routes {
             self.gone_homes.retain(|&home, _| !cx.routes.has_route(cx.now, home));
@@ -164,7 +169,8 @@ impl Evidence {
         let plan = cx.routes.graph().plan();
         let is_alone =
             |_: &Loss| !target.is_abroad() && plan.islands()[plan.island_of(target).index()].len() == 1;
-        let end_lost_at = loss.filter(is_alone).and_then(|_| cx.routes.last_loss_of(target)).map(|it| it.at);
+        let end_lost_at =
+            loss.filter(is_alone).and_then(|_| cx.routes.last_loss_at_end(cx.now, target)).map(|it| it.at);
         let has_passed = |loss: &Loss| {
             let has_crossed = since < self.crossed_before && left_at.plus(CROSSING) <= loss.at;
             // The copy before a probe had crossed by then.

@@ -86,6 +86,7 @@ impl Repair {
 
     pub fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.evidence.take_origins(cx);
+        cx.changes.unread_receipts.drain(..).for_each(|to| self.evidence.note_unread_receipt(to));
         let second = cx.custody.clock.second(cx.now);
         for entry in cx.changes.receipted.drain(..) {
             self.evidence.note_receipt(second, &entry);
@@ -186,8 +187,8 @@ impl Repair {
         if !self.charge(cx, entry, way, journey) {
             return rest(self, cx, next_look(second, second));
         }
-        if is_probe {
-            self.evidence.note_probe(second, entry);
+        if is_probe && let Some(sender) = cx.custody.read(key).ok().and_then(|record| record.sender) {
+            self.evidence.note_probe(second, entry, sender.mailbox(cx.me));
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.

@@ -43,6 +43,8 @@ pub struct Changes {
     pub unstored: Vec<Bundle>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
+    /// The mailboxes of receipts whose apps are closed, and have foreseen none here.
+    pub unread_receipts: Vec<Mailbox>,
     /// Those of this home's residents, for the nodes that they have visited.
     pub releases: BTreeSet<Release>,
     /// Nodes that had the first copies of messages whose senders have moved here.
