@@ -20,6 +20,18 @@ The spread came from those: whether a plan went twice, and how many notes crosse
 - Answering a digest that this gateway once had itself with only its own digest, and dropping debts that are only of stops. Neither gained more than the dice.
 - Waiting for only a quarter of the share: 14.2 h.
 
-**What is left.** A digest that is hours old seldom matches, and is answered with the whole call. Never answering gave 10.9 h, but it is how a wiped gateway recovers. Sending prints in place of the whole would change the protocol, for speed alone.
+**Later.** Other fixes took it back over 16 hours, and with other dice it took up to 20. The notes had no brake: each that arrived prompted the next, however full the channel. These figures are for five seeds, with the two worst among them.
 
-**Cost.** A gateway keeps a copy of each row that is under way by radio.
+| change | mean | worst |
+| --- | --- | --- |
+| Before | 15.1 h | 18.4 h |
+| A digest that came late is answered after four times its delay, as it seldom matches and its answer is the whole call. And a call that waits for a modem's duty is not copied to another neighbour of that modem | 14.0 h | 16.0 h |
+| Those, and calm notes rest for as long as the last took | 13.2 h | 16.5 h |
+| Those, and urgent ones too (chosen) | 12.7 h | 14.8 h |
+| The rests without the late answers | 14.7 h | 17.9 h |
+
+Both waits are now a `respite` (`desks/peers.rs`), which needs a scarce radio and a backlog, or an outage would silence an idle channel. Moves have none. Ten seeds then took 10.1 to 14.5 hours, but for one of 17.0. Trial 21051351, which took 24 to 28 hours, now settles within a day.
+
+**What is left.** The relay is full until the end, so the rest is speed work. Never answering a digest gave 2.4 hours more, but it is how a wiped gateway recovers.
+
+**Cost.** A gateway keeps a copy of each row that is under way by radio. Where a scarce channel is so full that a note takes ten minutes, marks and replies reach other desks up to twice as late, and a copy that has missed one is mended up to 12 hours later.

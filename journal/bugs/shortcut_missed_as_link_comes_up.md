@@ -6,6 +6,8 @@
 
 **Cause.** The link brought her note before it counted as a way, and only the note made a node look for a shortcut.
 
-**It is open.** We had a change of routes look for a shortcut too, which cured this trial. With that, trial 51007570 took 16.7 hours, where its test allows 16, so the fix was undone. Nobody has traced why. That trial moves by hours with any change, so chance may be the cause.
+**Fix.** A change of routes looks for such a reader too, as [a wider fix](air_queue_misses_near_reader.md) has it.
 
-**Test.** None shows it. The shrunk trial, 303034, now passes without the fix, as other fixes have changed its history. So does a story of three nodes.
+**Test.** `mail_that_waits_for_the_air_reaches_a_reader_whom_a_link_reaches` in `harbor-faults`, with its late link.
+
+**What failed.** A first fix was undone, as trial 51007570 then took 16.7 hours. That was [the dice](scarce_channel_spent_on_repeats.md).

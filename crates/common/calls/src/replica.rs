@@ -24,6 +24,8 @@ pub struct Replica {
     informants: BTreeSet<NodeId>,
     /// A mark has come that could not be believed, perhaps for want of a newer plan.
     has_doubts: bool,
+    /// Those whose digests came late and differed, and have yet to be answered.
+    differing: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -59,8 +61,8 @@ pub enum Extent {
 
 impl Replica {
     pub fn new(me: NodeId) -> Self {
-        let (call, mirrors, debts, creditors, informants, has_doubts) = Default::default();
-        Self { me, call, mirrors, debts, creditors, informants, has_doubts }
+        let (call, mirrors, debts, creditors, informants, has_doubts, differing) = Default::default();
+        Self { me, call, mirrors, debts, creditors, informants, has_doubts, differing }
     }
 
     pub fn call(&self) -> &Call {
@@ -143,8 +145,9 @@ impl Replica {
         self.call.beyond(&before)
     }
 
-    /// Joins what may be believed of another gateway's row, and returns what was new.
-    pub fn hear(&mut self, from: NodeId, Row { part, extent }: Row, plan: &Plan) -> Call {
+    /// Joins what may be believed of another gateway's row, and returns what was new. The digest of one that `is_late`
+    /// has most likely been overtaken on both sides, so it waits for [`Self::answer_late`].
+    pub fn hear(&mut self, from: NodeId, Row { part, extent }: Row, plan: &Plan, is_late: bool) -> Call {
         let mut own_stops = part.stops.keys().filter(|stop| stop.gateway == self.me).peekable();
         let is_first = self.call.words.values().all(|word| word.sealed.is_empty())
             && (own_stops.peek().is_none() || own_stops.any(|stop| part.shown_at.contains(&stop.desk)));
@@ -155,7 +158,14 @@ impl Replica {
         );
         let row = Row { part: part.written_out(plan, &self.call), extent };
         self.has_doubts |= row.part.beyond(&self.call) != credible;
-        self.hear_screened(from, &row, &credible)
+        self.join_row(from, &row, &credible, is_late)
+    }
+
+    /// Owes this gateway the whole, unless it has since been found to have the same.
+    pub fn answer_late(&mut self, peer: NodeId) {
+        if self.differing.remove(&peer) {
+            self.owe(peer, Owed::Whole, &Call::default());
+        }
     }
 
     /// Call it when there is no longer a way to this gateway.
@@ -181,6 +191,10 @@ impl Replica {
 
     /// The same, once the `credible` part of the row is known.
     pub fn hear_screened(&mut self, from: NodeId, row: &Row, credible: &Call) -> Call {
+        self.join_row(from, row, credible, false)
+    }
+
+    fn join_row(&mut self, from: NodeId, row: &Row, credible: &Call, is_late: bool) -> Call {
         let (known, news) = (self.peers(), self.call.join(credible));
         let (was_peer, mut untold) = (known.contains(&from), self.peers());
         // Rows will now name these stops, so nobody else would tell them of what is still owed.
@@ -198,7 +212,9 @@ impl Replica {
         }
         let is_even = row.extent == Extent::Change(self.call.content_digest());
         match row.extent {
-            Extent::Change(_) if is_even => {}
+            Extent::Change(_) if is_even => _ = self.differing.remove(&from),
+            // One that lacks a word's text knows that it is behind.
+            Extent::Change(_) if is_late && self.has_every_text() => _ = self.differing.insert(from),
             Extent::Change(_) => self.owe(from, Owed::Whole, &Call::default()),
             Extent::Whole => {
                 let rest = self.call.beyond(&row.part);
@@ -220,6 +236,10 @@ impl Replica {
         untold.retain(|&peer| peer != from && !news.is_empty() && self.own_stop().is_some());
         untold.into_iter().for_each(|peer| self.owe(peer, Owed::Change, &news));
         news
+    }
+
+    fn has_every_text(&self) -> bool {
+        !self.call.words.is_empty() && self.call.words.values().all(|word| !word.sealed.is_empty())
     }
 
     fn owe(&mut self, peer: NodeId, kind: Owed, part: &Call) {

@@ -1,7 +1,7 @@
 //! By radio, rows take hours and cross. No gateway sends another what that is known to have.
 
-use harbor_calls::{Call, Replica, Stop, Word};
-use harbor_region::NodeId;
+use harbor_calls::{Call, Extent, Replica, Stop, Word};
+use harbor_region::{NodeId, Plan, Region};
 
 const HALL: NodeId = NodeId(0);
 const ISLE: NodeId = NodeId(1);
@@ -38,4 +38,20 @@ fn a_word_is_not_sent_to_a_gateway_that_has_since_shown_that_it_has_it() {
     isle.adopt(&word(1), &[].into());
     hear(&mut hall, &isle);
     assert!(!hall.row_for(ISLE).part.has_content());
+}
+
+#[test]
+fn a_late_digest_is_answered_later_unless_the_two_have_since_been_found_even() {
+    for has_caught_up in [false, true] {
+        let (mut hall, mut isle) = (replica(HALL, &[1, 2]), replica(ISLE, &[1]));
+        let plan = Plan::unkeyed(Region::default());
+        hall.hear(ISLE, isle.row_for(HALL), &plan, true);
+        assert_ne!(hall.row_for(ISLE).extent, Extent::Whole);
+        if has_caught_up {
+            isle.change(&word(2));
+            hall.hear(ISLE, isle.row_for(HALL), &plan, true);
+        }
+        hall.answer_late(ISLE);
+        assert_eq!(hall.row_for(ISLE).extent == Extent::Whole, !has_caught_up);
+    }
 }

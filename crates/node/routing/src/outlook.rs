@@ -45,6 +45,11 @@ impl Router {
         }
     }
 
+    /// Whether this port has only its reserve for emergencies left.
+    pub fn is_low_on_duty(&self, port: PortId) -> bool {
+        self.topology.loads.load(port).is_low()
+    }
+
     /// Whether this node has several links with windows.
     pub fn may_be_ferry(&self) -> bool {
         let Topology { graph, me, .. } = &self.topology;

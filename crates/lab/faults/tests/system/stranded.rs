@@ -38,10 +38,8 @@ pub fn pass_of(trial: &str) -> Pass {
 }
 
 #[test]
-#[should_panic(expected = "only late")]
-fn known_issue_a_trial_settles_only_after_more_than_a_day() {
+fn a_trial_with_many_restores_on_a_scarce_channel_settles_within_a_day() {
     let mut script = Script::load(&folder().with_file_name("late").join("21051351")).unwrap();
-    // It takes 24 to 28 hours, as the dice fall.
     for dice in 1..=6 {
         script.settings.seed = dice;
         script.play().unwrap_or_else(|failure| panic!("{failure}"));

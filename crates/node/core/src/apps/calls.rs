@@ -279,7 +279,9 @@ fn desks_behind_same_hop<D: Disk>(cx: &mut Context<D>, key: Key) -> BTreeSet<usi
         let journey =
             harbor_routing::Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
         let hop = cx.routes.route(cx.now, journey).filter(|step| !step.is_blocked)?.hop;
-        cx.routes.graph().is_metered(hop.from).then_some(hop)
+        // A modem that is short of duty is so for all its neighbours.
+        let neighbour = (!cx.routes.is_low_on_duty(hop.from)).then_some(hop.to);
+        cx.routes.graph().is_metered(hop.from).then_some((hop.from, neighbour))
     };
     let leaving = cx.custody.index.get(key).filter(|entry| matches!(entry.place, Place::Leaving(_)));
     let target = leaving.map(|entry| entry.course.target);

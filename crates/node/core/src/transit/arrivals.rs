@@ -102,7 +102,7 @@ impl Transit {
         }
         if bundle.envelope.kind == Kind::Note && target == cx.me && cx.custody.can_acknowledge() {
             // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
-            if whereabouts.open_note(cx, &bundle.envelope) {
+            if whereabouts.open_note(cx, &bundle) {
                 cx.custody.take_in(now, bundle, || true);
             }
         } else {

@@ -53,8 +53,8 @@ pub struct Changes {
     pub brought: Vec<(NodeId, Key)>,
     /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
-    /// What other gateways say of calls, each with the node that it was for.
-    pub desk_notes: Vec<(NodeId, bytes::Bytes)>,
+    /// What other gateways say of calls, each with the node that it was for and its age.
+    pub desk_notes: Vec<(NodeId, Duration, bytes::Bytes)>,
     /// The same on their way out, for gateways that only a neighbour may reach.
     pub notes_round: Vec<(NodeId, Vec<u8>)>,
 }

@@ -141,7 +141,7 @@ impl Whereabouts {
 
     /// Reads notes that have reached the node that they were bound for. True if they are then kept for their
     /// home: it may have been out so briefly that the shelter never knew.
-    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
+    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, Bundle { envelope, age, .. }: &Bundle) -> bool {
         let mut is_worth_keeping = true;
         match envelope.sealed.split_first() {
             Some((&(BATCH_V2 | CROWDED_V2), _)) => {
@@ -156,7 +156,7 @@ impl Whereabouts {
                 _ = self.learn_signed(cx, note, None)
             }
             Some((&DESK_NOTE_V1, _)) => {
-                cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
+                cx.changes.desk_notes.push((envelope.to.home, *age, envelope.sealed.slice(1..)))
             }
             Some((&SEALED_DESK_NOTE_V1, _)) if self.open_desk_note(cx, envelope).is_some() => {}
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
@@ -185,7 +185,7 @@ impl Whereabouts {
     /// Reads notes in the store that have reached their node, which are discarded unless they are kept.
     pub fn open_held_note<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return false };
-        let is_kept = self.open_note(cx, &bundle.envelope);
+        let is_kept = self.open_note(cx, &bundle);
         if !is_kept {
             cx.custody.discard(key);
         }

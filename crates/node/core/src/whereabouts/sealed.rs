@@ -43,7 +43,11 @@ impl Whereabouts {
         let home = envelope.to.home;
         if home == cx.me {
             let mut cipher = self.cipher(cx, NodeId::numbered(u16::from_be_bytes([high, low])))?;
-            cx.changes.desk_notes.push((home, cipher.decrypt([header], sealed).ok()?.into()));
+            cx.changes.desk_notes.push((
+                home,
+                std::time::Duration::ZERO,
+                cipher.decrypt([header], sealed).ok()?.into(),
+            ));
         } else if !home.is_abroad() && cx.routes.has_route(cx.now, home) {
             post_urgently(cx, home, envelope.sealed.to_vec());
         }

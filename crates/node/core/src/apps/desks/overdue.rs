@@ -21,6 +21,7 @@ const LOOK_GAP: Duration = Duration::from_secs(15);
 /// The latest note on one way to a gateway.
 pub struct Sent {
     pub id: BundleId,
+    pub made_at: Instant,
     journey: Journey,
     /// As of the last look at which it was still here. Routes forget a relay that has died.
     relays: Vec<NodeId>,
@@ -34,7 +35,7 @@ impl Sent {
     /// `repeated` is the note that this one replaces, if that was never acknowledged.
     pub fn new<D>(cx: &mut Context<D>, id: BundleId, journey: Journey, repeated: Option<&Self>) -> Self {
         let (relays, since) = (cx.routes.relays(cx.now, journey), repeated.map_or(cx.now, |it| it.since));
-        Self { id, journey, relays, here_at: cx.now, since, next_look: cx.now + LOOK_GAP }
+        Self { id, made_at: cx.now, journey, relays, here_at: cx.now, since, next_look: cx.now + LOOK_GAP }
     }
 
     /// Each repeat has at least as long as all those before it.

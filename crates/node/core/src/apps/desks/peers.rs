@@ -31,6 +31,10 @@ const DEFERRAL: Duration = Duration::from_secs(30);
 const HEAD_START: Duration = Duration::from_secs(2 * 3600);
 /// An heir's word that a gateway has gone holds for this long, unless that is heard from.
 const GONE_TIME: Duration = Duration::from_secs(600);
+/// The least wait before an urgent note is repeated.
+const URGENT_WAIT: Duration = Duration::from_secs(300);
+/// The digests in a note that has come late wait so many times as long for their answer. Others' news is as far behind.
+const LATE_ANSWER: u32 = 4;
 /// About twenty whole calls.
 const NOTE_BYTES: usize = 2000;
 const NOTE_LIFE: Duration = Duration::from_secs(86_400);
@@ -80,6 +84,8 @@ pub struct Peers {
     epoch: Option<(u64, Option<NodeId>)>,
     /// Each goes once the store's mark has passed this one.
     acknowledgements: VecDeque<(Mark, NodeId, Way, Message<Name>)>,
+    /// When the digests that came late are answered.
+    late: BTreeSet<(Instant, NodeId, Name)>,
 }
 
 #[derive(Default)]
@@ -92,6 +98,8 @@ struct Gateway {
     notes: BTreeMap<Way, Sent>,
     /// The rows in those, until it has stored them.
     said: Said,
+    /// Until when each way sends nothing, after a [`respite`].
+    rests: BTreeMap<Way, Instant>,
 }
 
 type Said = BTreeMap<(Way, Name), Row>;
@@ -120,7 +128,7 @@ impl Way {
     pub fn pace<D>(self, cx: &mut Context<D>, target: NodeId) -> Pace {
         let least_wait = match self {
             Self::Link => return post::pace(cx, target),
-            Self::Move | Self::Urgent => Duration::from_secs(300),
+            Self::Move | Self::Urgent => URGENT_WAIT,
             Self::Calm => Duration::from_secs(3600),
         };
         let toll = cx.routes.toll(cx.now, journey_to(target)).min(NOTE_LIFE);
@@ -191,9 +199,12 @@ pub fn is_about_move(sealed: &[u8]) -> bool {
 impl Peers {
     pub fn deadline(&self) -> Option<Instant> {
         let reached = self.gateways.values().filter(|gateway| gateway.reach != Reach::None);
-        let looks = reached.clone().flat_map(Gateway::next_looks);
-        let syncs = reached.flat_map(|gateway| gateway.syncs.values()).filter_map(Peer::deadline);
-        syncs.chain(looks).chain(self.gone.values().map(|&(_, until)| until)).min()
+        let late = self.late.first().map(|&(at, ..)| at);
+        reached
+            .filter_map(Gateway::deadline)
+            .chain(late)
+            .chain(self.gone.values().map(|&(_, until)| until))
+            .min()
     }
 
     /// The gateway itself, unless it has gone, and then its heir.
@@ -262,6 +273,7 @@ impl Peers {
         }
         let gateway = self.gateways.entry(node).or_default();
         (gateway.reach, gateway.silent_since) = (reach, (reach == Reach::None).then_some(cx.now));
+        gateway.rests.clear();
         gateway.syncs.retain(|&way, _| way != Way::Link && reach != Reach::Link);
         if before == Some(Reach::None) {
             gateway.syncs.values_mut().for_each(Peer::resume);
@@ -344,7 +356,8 @@ impl Peers {
             send(cx, node, way, &note(node, way, message));
         }
         for (&peer, gateway) in self.gateways.iter_mut().filter(|(_, gateway)| gateway.reach != Reach::None) {
-            for (&way, sync) in &mut gateway.syncs {
+            gateway.rests.retain(|_, until| cx.now < *until);
+            for (&way, sync) in gateway.syncs.iter_mut().filter(|(way, _)| !gateway.rests.contains_key(way)) {
                 if is_awaited(way, sync) && gateway.notes.get_mut(&way).is_some_and(|it| it.seems_lost(cx)) {
                     sync.note_loss(cx.now);
                 }
@@ -368,6 +381,13 @@ impl Peers {
     }
 }
 
+/// How long to hold back after a note has taken so long on a scarce radio that is still full. Changes then gather into
+/// fewer notes, where each would otherwise prompt the next, and keep all other mail off the air for hours.
+fn respite<D>(cx: &mut Context<D>, peer: NodeId, took: Duration) -> Option<Duration> {
+    (took >= 2 * URGENT_WAIT && cx.routes.quiet_since().is_none()).then_some(())?;
+    Some(took.min(Way::Urgent.pace(cx, peer).first_wait - URGENT_WAIT)).filter(|wait| !wait.is_zero())
+}
+
 /// That of a full note.
 fn journey_to(target: NodeId) -> Journey {
     Journey { target, lane: Lane::UrgentReceipt, sealed_bytes: NOTE_BYTES as u32 }
@@ -379,9 +399,12 @@ fn is_awaited(way: Way, sync: &Peer<Name>) -> bool {
 }
 
 impl Gateway {
-    fn next_looks(&self) -> impl Iterator<Item = Instant> {
-        let awaited = self.syncs.iter().filter(|&(&way, sync)| is_awaited(way, sync));
-        awaited.filter_map(|(way, _)| Some(self.notes.get(way)?.next_look))
+    fn deadline(&self) -> Option<Instant> {
+        let of_way = |(way, sync): (&Way, &Peer<Name>)| {
+            let look = self.notes.get(way).filter(|_| is_awaited(*way, sync)).map(|it| it.next_look);
+            self.rests.get(way).copied().or(look.into_iter().chain(sync.deadline()).min())
+        };
+        self.syncs.iter().filter_map(of_way).min()
     }
 
     fn owes(&self, way: Way, name: Name) -> bool {
@@ -438,11 +461,17 @@ pub fn envelope<D>(cx: &Context<D>, node: NodeId, lifetime: Lifetime, note: &Not
 impl Desks {
     pub(super) fn listen<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.peers.review(cx, &mut self.table);
-        let mut notes: Vec<(NodeId, Note)> = post::take(cx, Topic::Calls);
-        for (to, note) in std::mem::take(&mut cx.changes.desk_notes) {
+        while let Some(&(_, peer, name)) = self.peers.late.first().filter(|(at, ..)| *at <= cx.now) {
+            self.peers.late.pop_first();
+            self.table.get_mut(name).into_iter().for_each(|entry| entry.replica.answer_late(peer));
+            self.table.touch(name);
+        }
+        let letters = post::take(cx, Topic::Calls).into_iter();
+        let mut notes: Vec<((NodeId, Note), _)> = letters.map(|letter| (letter, Duration::ZERO)).collect();
+        for (to, age, note) in std::mem::take(&mut cx.changes.desk_notes) {
             match postcard::from_bytes(&note) {
-                Ok(note @ (_, Note::AskAfter(_) | Note::Carried(..))) => notes.push(note),
-                Ok(note) if to == cx.me => notes.push(note),
+                Ok(note @ (_, Note::AskAfter(_) | Note::Carried(..))) => notes.push((note, age)),
+                Ok(note) if to == cx.me => notes.push((note, age)),
                 Ok((from, Note::Sync { .. }))
                     if from != cx.me && cx.routes.graph().plan().key(from).is_some() =>
                 {
@@ -453,13 +482,13 @@ impl Desks {
                 Err(_) => cx.tally.drop("malformed_note"),
             }
         }
-        notes.retain(|&(from, _)| from != cx.me && cx.routes.graph().plan().key(from).is_some());
-        for (from, note) in notes {
+        notes.retain(|&((from, _), _)| from != cx.me && cx.routes.graph().plan().key(from).is_some());
+        for ((from, note), age) in notes {
             match note {
                 Note::Sync { way, is_to_mirror, message } => {
                     is_to_mirror.then(|| cx.ties.watch(from));
                     self.peers.gone.remove(&from);
-                    self.hear(cx, from, way, message);
+                    self.hear(cx, from, way, message, age);
                 }
                 Note::Gone(node) if self.peers.gateways.contains_key(&node) => {
                     self.peers.gone.insert(node, (from, cx.now + GONE_TIME));
@@ -470,16 +499,28 @@ impl Desks {
                 }
                 Note::Gone(_) | Note::Back(_) => {}
                 Note::AskAfter(call) => self.answer_for(cx, call),
-                Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row),
+                Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row, false),
             }
         }
     }
 
-    fn hear<D: Disk>(&mut self, cx: &mut Context<D>, peer: NodeId, way: Way, message: Message<Name>) {
+    fn hear<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: NodeId,
+        way: Way,
+        message: Message<Name>,
+        age: Duration,
+    ) {
         let (peers, table) = (&mut self.peers, &mut self.table);
         peers.review_way(cx, table, peer);
         let said = &mut Said::new();
         let heard = peers.sync(cx, peer, way).handle(cx.now, message, &Shared { cx, table, peer, way, said });
+        if let Some(gateway) = peers.gateways.get_mut(&peer).filter(|_| !heard.stored.is_empty())
+            && let Some(sent) = gateway.notes.get(&way).filter(|_| way != Way::Move)
+        {
+            gateway.rests.extend(respite(cx, peer, cx.now - sent.made_at).map(|rest| (way, cx.now + rest)));
+        }
         for name in heard.stored {
             let row = peers.gateways.get_mut(&peer).and_then(|it| it.said.remove(&(way, name)));
             row.zip(table.get_mut(name)).into_iter().for_each(|(row, it)| it.replica.credit(peer, &row));
@@ -496,11 +537,14 @@ impl Desks {
                 }
             }
         }
+        let age = if way == Way::Calm { age.saturating_sub(HEAD_START) } else { age };
+        let answer_at = respite(cx, peer, age).map(|wait| cx.now + (wait * LATE_ANSWER).min(NOTE_LIFE / 2));
         for (name, row) in heard.rows.into_iter().filter_map(|(name, row)| Some((name, row?))) {
-            if !hear_row(cx, table, peer, name, &row) {
+            if !hear_row(cx, table, peer, name, &row, answer_at.is_some()) {
                 // With no acknowledgement, its sender goes on seeing to it.
                 return;
             }
+            peers.late.extend(answer_at.map(|at| (at, peer, name)));
         }
         table.save(cx);
         let mark = cx.custody.store_mut().mark();
@@ -509,7 +553,14 @@ impl Desks {
 }
 
 /// False if there is no room for it.
-fn hear_row<D>(cx: &mut Context<D>, table: &mut Table, peer: NodeId, name: Name, row: &[u8]) -> bool {
+fn hear_row<D>(
+    cx: &mut Context<D>,
+    table: &mut Table,
+    peer: NodeId,
+    name: Name,
+    row: &[u8],
+    is_late: bool,
+) -> bool {
     match postcard::from_bytes::<Row>(row) {
         Ok(_) if table.get(name).is_none() && !table.has_room(false) => {
             cx.tally.drop("too_many_open_calls");
@@ -517,7 +568,7 @@ fn hear_row<D>(cx: &mut Context<D>, table: &mut Table, peer: NodeId, name: Name,
         }
         Ok(row) => {
             let name = table.open(cx, name, &row.part);
-            table.edit(cx, name, |replica| replica.hear(peer, row, cx.routes.graph().plan()));
+            table.edit(cx, name, |replica| replica.hear(peer, row, cx.routes.graph().plan(), is_late));
             table.touch(name);
         }
         Err(_) => cx.tally.drop("malformed_note"),
