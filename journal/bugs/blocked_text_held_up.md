@@ -28,3 +28,5 @@ It passed at first, and is open again: its sender's app is closed while the gate
 In both the text is dated Monday, the nodes have counted seconds on it, and Ben's app finds a new run of its gateway and a day more on both wall clocks. Ana's app and every packet are the same too. The text must stay away in the first and be shown in the second.
 Ben's answer could give the most by which his clock may have been corrected, but that is the whole time for which his app was closed, and so covers the unblock whenever he wrote before it and came back after.
 Only a third clock that ran throughout and saw the text could tell, and a region that was switched off has none. We show the text.
+
+Both histories need Ben's device to restart, or its own count of time would tell them apart. A second reader, which is a model, also saw that the proof doesn't cover a text whose gateway stayed up. That gateway could stamp it with its run and uptime, and Ana's app may have heard a later stamp before the unblock. That was not built.

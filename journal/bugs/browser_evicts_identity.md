@@ -6,7 +6,9 @@
 
 **What the page does.** Before an identity is made, the prepared app asks to be put on the Home Screen. At each start with an identity it asks for persistent storage, which browsers offer only over https, and so not to a walk-up page. It notices an erasure while it runs, and says so. Both kinds can save a backup.
 
-**Why no page can do more.** Take two phones. One had an identity, and its browser has erased all of the origin's data. The other never had one. The page gets the same code, the same empty stores and the same answers from a gateway on both, and only the first may have the keys.
+**Why a walk-up page can do no more.** Take two phones. One had an identity, and its browser has erased all of the origin's data. The other never had one. The page gets the same code, the same empty stores and the same answers from a gateway on both, and only the first may have the keys.
 So the keys must come from outside the browser's storage, which leaves the resident or the network. From the resident, that is a file or a secret, which is the backup. From the network with no secret of hers, the second phone could ask for them too.
+
+**A prepared app could.** A second reader, which is a model, pointed out that a passkey is outside the origin's storage, and could yield a new identity's seed by WebAuthn's PRF. It needs https, would not save the messages, and may be synced by the platform, so it would be a choice for the resident. That is a feature, and was not tried.
 
 **Test.** `known_issue_an_identity_outlasts_a_browser_that_erases_its_storage`, in `phones/visits.test.js`.

@@ -9,3 +9,5 @@ If she sends it again, he has it twice.
 To let such a draft wait, or to say that it may have gone, would take the prompt and true refusal from every phone that was closed with a photo waiting.
 
 **Test.** `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused`, in the client's `untold.rs`.
+
+**What is left has a cure, which was not built.** A second reader, which is a model, saw that the network's records differ where the app's don't. The app could ask the reader whether he has the draft, and leave each refusal in its roster. The doubt would last only while those are cut off.

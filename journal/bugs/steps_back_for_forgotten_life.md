@@ -11,3 +11,5 @@ another device, and gets no mail until its resident writes or takes the identity
 outbid a spare whose clock is slow, and keep the identity if the spare had been closed meanwhile.
 
 **Test.** `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten`, in the client's `devices.rs`.
+
+**It has a cure, which was not built.** A second reader, which is a model, saw that the two stories differ in which machine signed the note. A note could carry 4 bytes of a keyed hash of the machine's id and the folder's path, and an app would outbid one with its own mark. A browser has no such id.

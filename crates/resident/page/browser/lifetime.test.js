@@ -73,4 +73,13 @@ test("a text outlives three days, in four languages", { timeout: 900_000 }, asyn
       await ana.thread.getByText(ana.t("The app keeps trying.")).waitFor({ state: "detached" });
     });
   });
+
+  await step("the list doesn't say that a text which has expired was not delivered", async () => {
+    cove.script("Ana", "add", cove.settle("Cai"));
+    cove.script("Ana", "send", "--to", "Cai", TEXT);
+    await looksAt(28 * 24, async (ana) => {
+      const row = ana.page.locator("nav li", { hasText: "Cai" });
+      await row.getByText(ana.t("Not confirmed")).waitFor({ state: "attached" });
+    });
+  });
 });

@@ -350,6 +350,8 @@ test("known_issue_an_identity_outlasts_a_browser_that_erases_its_storage", { tod
   await ana.isTold(/at quay/);
   await ana.page.goto(`${WALK_UP}logo.svg`);
   await ana.page.evaluate(() => new Promise((resolve) => (indexedDB.deleteDatabase("harbor").onsuccess = resolve)));
+  await ana.page.evaluate(() => localStorage.clear());
+  await ana.page.context().clearCookies();
   const later = await reopen();
   await later.isTold(/at quay|Create my identity/);
   assert.equal(await later.page.getByRole("button", { name: "Create my identity" }).count(), 0);

@@ -252,7 +252,9 @@ fn what_a_lifted_block_discards_before_the_roster_comes_is_shown_when_it_comes_a
 
 #[test]
 fn a_block_that_began_and_ended_since_the_backup_still_holds_for_what_was_written_in_it() {
-    for (is_contact, is_told) in [(true, true), (true, false), (false, true)] {
+    let cases = [(true, true), (true, false), (false, true)];
+    for ((is_contact, is_told), attaches_again) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut world = if is_contact { World::friends() } else { World::strangers(3) };
         // With no handshake, every life of B can open what A writes.
         world.outlook = BUSY;
@@ -268,13 +270,13 @@ fn a_block_that_began_and_ended_since_the_backup_still_holds_for_what_was_writte
         set_trust(&mut world, Trust::Accepted);
         world.wait(secs(3600));
         world.send(A, B, "after");
-        world.restart(B);
+        attaches_again.then(|| world.restart(B));
         for _ in 0..1 + usize::from(is_contact) {
             world.restore(B, backup.clone(), is_told);
         }
         world.calm(5);
         let is_label = |it: &&Event| matches!(it, Event::MayBeFromBlock { .. });
-        assert_eq!(shown(&world), [&b"slow"[..], b"after"], "{is_contact} {is_told}");
+        assert_eq!(shown(&world), [&b"slow"[..], b"after"], "{is_contact} {is_told} {attaches_again}");
         assert_eq!(world.history(B).iter().filter(is_label).count(), 1);
     }
 }

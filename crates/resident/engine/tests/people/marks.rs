@@ -208,8 +208,10 @@ fn before_the_roster_comes(is_lifted: bool) -> County {
     street.kill_node(HILL);
     street.order(ANA, Command::SetTrust { contact: "Ben".into(), trust: Trust::Blocked });
     street.run_s(60);
-    is_lifted.then(|| street.order(ANA, Command::Unblock { contact: "Ben".into() }));
-    street.run_s(60);
+    if is_lifted {
+        street.order(ANA, Command::Unblock { contact: "Ben".into() });
+        street.run_s(60);
+    }
     street.restore(ANA, backup);
     [HALL, QUAY].into_iter().for_each(|node| street.kill_node(node));
     street.start_node(HILL);

@@ -46,11 +46,12 @@ export function conversationRow(conversation) {
   const latest = marked ? summary(marked) : t("No messages yet");
   // The mark must not seem to be about a later message that did arrive.
   const failure = last && hasFailed(last) ? latest : t("an earlier message");
+  const fate = last?.state === "refused" && hasFailed(last) ? t("Not delivered") : t("Not confirmed");
   return {
     id,
     conversation,
     time: last ? when(last.written_at_ms) : "",
-    tag: failed ? t("Not delivered") : draft ? t("Draft") : relation || "",
+    tag: failed ? fate : draft ? t("Draft") : relation || "",
     preview: (failed ? failure : draft || latest).slice(0, PREVIEW_LETTERS),
     mood: failed ? "failed" : "",
     unread,
