@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Rows go by their turns. Within one, those that were given it go in that order, and the rest by their names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Turn {
+    /// It also goes ahead of a comparison, and waits for the answers to no other turn.
     Urgent,
     Early,
     #[default]
@@ -63,6 +64,10 @@ impl<Name: Copy + Ord> Changed<Name> {
 
     pub fn first(&self) -> Option<&Name> {
         self.queue.first().map(|(_, name)| name)
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        self.queue.first().is_some_and(|((turn, _), _)| *turn == Turn::Urgent)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -57,7 +57,15 @@ struct Batch<Name> {
     digest: Option<bool>,
     lists: Vec<List<Name>>,
     names: Vec<Name>,
-    is_bulk: bool,
+    window: Window,
+}
+
+/// Each has its own messages under way, so that none waits for the answers to another's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Window {
+    Urgent,
+    Usual,
+    Bulk,
 }
 
 /// What a message has brought.
@@ -231,11 +239,11 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             self.round_trip = now - left_at;
             self.lost_at = self.lost_at.max(now + 2 * self.round_trip);
         }
-        let Some(Batch { mut names, is_bulk, .. }) = self.under_way.remove(&number) else {
+        let Some(Batch { mut names, window, .. }) = self.under_way.remove(&number) else {
             return Vec::new();
         };
         self.lost_at = now + self.wait();
-        if !(is_bulk && names.is_empty() && self.is_bulk_declined) {
+        if !(window == Window::Bulk && names.is_empty() && self.is_bulk_declined) {
             self.is_bulk_declined = false;
             self.patience.reset();
         }
@@ -256,9 +264,9 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             return None;
         }
         self.last_number += 1;
-        let (batch, items) = match self.next_bulk() {
-            Some(name) => self.pack_bulk(name, table),
-            None => self.pack(table),
+        let (batch, items) = match (self.next_window(), self.changed.first()) {
+            (Window::Bulk, Some(&name)) => self.pack_bulk(name, table),
+            (window, _) => self.pack(window, table),
         };
         if self.under_way.is_empty() {
             self.lost_at = now + self.wait();
@@ -271,9 +279,10 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         Some(Message { run: self.run, number: self.last_number, items })
     }
 
-    fn pack(&mut self, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
+    fn pack(&mut self, window: Window, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
+        let is_usual = window == Window::Usual;
         let mut batch =
-            Batch { digest: self.digest.take(), lists: Vec::new(), names: Vec::new(), is_bulk: false };
+            Batch { digest: self.digest.take_if(|_| is_usual), lists: Vec::new(), names: Vec::new(), window };
         let digest = batch.digest.map(|opens| Item::Digest { digest: Prints::of(table).digest(), opens });
         let mut items = Vec::from_iter(digest);
         let (mut bytes, most_bytes) = (items.iter().map(Item::bytes).sum::<usize>(), self.pace.message_bytes);
@@ -281,11 +290,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             bytes += item.bytes();
             (items.is_empty() || bytes <= most_bytes).then(|| items.push(item)).is_some()
         };
-        while let Some(list) = self.lists.pop_front_if(|list| add(Item::List(list.clone()))) {
+        while let Some(list) = self.lists.pop_front_if(|list| is_usual && add(Item::List(list.clone()))) {
             batch.lists.push(list);
         }
         while let Some(&name) = self.changed.first()
             && !(self.changed.is_bulk)(&name)
+            && (is_usual || self.changed.has_urgent())
             && add(Item::Row(name, table.value(name)))
         {
             batch.names.push(self.note_sent(name));
@@ -294,7 +304,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     }
 
     fn pack_bulk(&mut self, name: Name, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
-        let mut batch = Batch { digest: None, lists: Vec::new(), names: Vec::new(), is_bulk: true };
+        let mut batch = Batch { digest: None, lists: Vec::new(), names: Vec::new(), window: Window::Bulk };
         let mut leaving = match self.leaving.take_if(|leaving| leaving.name == name) {
             Some(leaving) => leaving,
             None => match table.value(name) {
@@ -320,10 +330,14 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         name
     }
 
-    /// The row of bulk that is the next thing to send, if one is.
-    fn next_bulk(&self) -> Option<Name> {
+    /// Of the next thing to send.
+    fn next_window(&self) -> Window {
         let is_comparing = self.digest.is_some() || !self.lists.is_empty();
-        self.changed.first().copied().filter(|name| !is_comparing && (self.changed.is_bulk)(name))
+        match self.changed.first().is_some_and(self.changed.is_bulk) {
+            true if !is_comparing => Window::Bulk,
+            false if self.changed.has_urgent() => Window::Urgent,
+            _ => Window::Usual,
+        }
     }
 
     /// It is in the past while there is a message to poll.
@@ -345,9 +359,9 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     /// A way that has stopped answering is tried with one message at a time.
     fn can_send(&self) -> bool {
-        let is_bulk = self.next_bulk().is_some();
-        let alike = self.under_way.values().filter(|batch| batch.is_bulk == is_bulk).count();
-        let most = if is_bulk { MOST_BULK_UNDER_WAY } else { self.pace.most_under_way };
+        let window = self.next_window();
+        let alike = self.under_way.values().filter(|batch| batch.window == window).count();
+        let most = if window == Window::Bulk { MOST_BULK_UNDER_WAY } else { self.pace.most_under_way };
         self.has_more() && alike < if self.is_unanswered() { 1 } else { most }
     }
 

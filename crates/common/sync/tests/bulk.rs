@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_sync::{Pace, Peer, Table};
+use harbor_sync::{Pace, Peer, Table, Turn};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -66,4 +66,18 @@ fn a_sliced_row_comes_whole_and_unmixed_through_losses_repeats_and_changes() {
         }
         assert!(tables[0] == tables[1] && peers[0].is_idle(), "seed {seed}");
     }
+}
+
+#[test]
+fn an_urgent_row_waits_for_no_answer_and_no_comparison() {
+    let pace = Pace { message_bytes: 20, most_under_way: 2, ..Pace::LINK };
+    let (mut peer, now) = (Peer::new(0, pace), Instant::ZERO);
+    let mut rows = Rows((0..10).map(|name| (name, vec![0; 15].into())).collect());
+    (0..9).for_each(|name| peer.note_change(name));
+    assert_eq!(std::iter::from_fn(|| peer.poll_message(now, &mut rows)).count(), 2);
+    peer.meet();
+    peer.note_change_in(Turn::Urgent, 9);
+    let message = peer.poll_message(now, &mut rows).expect("it waits");
+    assert_eq!(Peer::new(1, pace).handle(now, message, &Rows::default()).rows, [(9, rows.value(9))]);
+    assert!(peer.poll_message(now, &mut rows).is_none());
 }

@@ -251,8 +251,7 @@ fn links_that_keep_flapping_do_not_multiply_a_backlog() {
 }
 
 #[test]
-#[should_panic(expected = "while links led to its recipient")]
-fn known_issue_no_mail_of_trial_303038_waits_beside_its_links() {
+fn no_mail_of_trial_303038_waits_beside_its_links() {
     let verdict = Trial::draw(303_038).with(&[Harsh::SlowLinks]).script().check_waits();
     verdict.unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -325,6 +325,13 @@ impl Mirroring {
                 self.give(cx, me, original, bytes);
             }
         }
+        // A mirror whose answers are overdue may only be behind a busy link, where an emergency goes first.
+        if let Some(mirror) = cx.ties.mirror().filter(|_| choices.first().is_none_or(|&best| best == me))
+            && turn(cx, Some(original), mirror) == Turn::Urgent
+            && self.holders.get(&mirror).is_some_and(|it| it.has_room(cx, mirror, original, bytes))
+        {
+            self.give(cx, mirror, original, bytes);
+        }
         // A better holder may have room by then.
         if self.sound.first().is_some_and(|best| !self.holders[best].given.contains_key(&original)) {
             self.search_by(now + SHUNNING);

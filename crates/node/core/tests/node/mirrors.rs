@@ -41,6 +41,23 @@ fn triangle(storage_mib: [u32; 3]) -> Rig {
 }
 
 #[test]
+fn a_mirror_whose_answers_are_overdue_is_still_given_an_emergency() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    rig.stall_disk(1);
+    rig.post(ann, bob, Kind::Normal);
+    rig.run_s(5);
+    let plea = rig.post(ann, bob, Kind::Emergency);
+    rig.run_s(1);
+    rig.kill(0);
+    rig.free_disk(1);
+    rig.attach(bob, 1);
+    rig.run_s(30);
+    assert!(rig.apps[bob].copies_of(&plea) > 0);
+}
+
+#[test]
 fn a_mirror_that_has_refused_a_long_text_still_gets_a_short_one_and_an_emergency() {
     let mut rig = Rig::line(&[64, 1]);
     let (ann, bob) = (rig.resident(0), rig.resident(0));
