@@ -8,7 +8,7 @@
 
 **Fix.** Urgent rows go in messages of their own, which have their own window (`common/sync`). An emergency with no other node to go to is given to a mirror whose answers are overdue too.
 
-**Tests.** `an_urgent_row_waits_for_no_answer_and_no_comparison` in `crates/common/sync`, `a_mirror_whose_answers_are_overdue_is_still_given_an_emergency` in `crates/node/core`, and the script. With the gateway destroyed at second 30, the simulator lost it in 6 of 15 runs before, and in 2 of 40 after.
+**Tests.** `an_urgent_row_waits_for_no_answer_and_no_comparison` in `crates/common/sync`, `a_mirror_whose_answers_are_overdue_is_still_given_an_emergency` in `crates/node/core`, and the script. With the gateway destroyed at second 30, the simulator lost it in 6 of 15 runs before, and in 2 of 40 after. At second 27, two of six real runs still lose it.
 
 **Cost.** A letter more for an emergency that could have shared one. The wire's form is the same.
 

@@ -13,3 +13,4 @@
 **Cost.** A full mirror is offered a few more copies each minute, each smaller than the last.
 
 **The check was wrong too.** It took a store's use from a figure that leaves copies out, so a mirror that copies had filled to 63% seemed empty.
+A first correction excused a mirror from 50% with its copies, which a second model found too lenient. The check now also asks for all the room that the manual gives to copies.

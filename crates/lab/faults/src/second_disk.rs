@@ -19,6 +19,8 @@ const STOPPED_AFTER: Duration = Duration::from_secs(5);
 const LINK_PARTS: u64 = 16;
 /// A mirror whose disk has failed takes nothing larger for an hour.
 const TEXT_BYTES: u64 = 16_000;
+/// More than a copy's record adds to the sealed bytes.
+const HEADERS_BYTES: u64 = 64;
 
 pub(crate) struct SecondDisks<'a> {
     region: &'a Region,
@@ -35,8 +37,8 @@ pub(crate) struct SecondDisks<'a> {
 struct Look {
     at: Duration,
     synced_at: Duration,
-    /// What it could take and stay half empty.
-    room_bytes: u64,
+    /// Of a text, and of a file: what would leave it half empty but for copies, and is within the room that those get.
+    room_bytes: [u64; 2],
 }
 
 impl<'a> SecondDisks<'a> {
@@ -63,8 +65,13 @@ impl<'a> SecondDisks<'a> {
     pub fn look(&mut self, at: Duration, node: NodeId, status: &Status) {
         let (store, look) = (&status.store, self.looks.entry(node).or_default());
         let was_stopped = std::mem::replace(&mut look.at, at) + STOPPED_AFTER < at;
-        let used_bytes = store.live_bytes + status.mirrored_bytes;
-        look.room_bytes = if store.failing { 0 } else { (store.quota_bytes / 2).saturating_sub(used_bytes) };
+        let limit_bytes = (store.quota_bytes / 100 * 70).saturating_sub(store.live_bytes) / 10 * 9;
+        let reserves = [limit_bytes / 32, (store.quota_bytes / 16).min(limit_bytes / 4)];
+        look.room_bytes = reserves.map(|reserve| {
+            let half_bytes = if store.failing { 0 } else { store.quota_bytes / 2 };
+            let for_copies = limit_bytes.saturating_sub(reserve + status.mirrored_bytes);
+            half_bytes.saturating_sub(store.live_bytes).min(for_copies)
+        });
         self.have_failed.extend(store.failing.then_some(node));
 
         let works = |node| self.looks.get(&node).filter(|it| at <= it.at.min(it.synced_at) + STOPPED_AFTER);
@@ -74,10 +81,10 @@ impl<'a> SecondDisks<'a> {
         let rate_bps = self.region.links.iter().map(|link| link.rate_bps).min().unwrap_or(1);
         let crossing = Duration::from_secs(store.live_bytes * 8 * LINK_PARTS / rate_bps);
         let takes_files = rate_bps >= 64_000 && mirror.is_some_and(|it| !self.have_failed.contains(&it));
-        let room_bytes = mirror.and_then(works).map_or(0, |it| it.room_bytes);
-        let room_bytes = if takes_files { room_bytes } else { room_bytes.min(TEXT_BYTES) };
+        let [for_text, for_file] = mirror.and_then(works).map_or([0; 2], |it| it.room_bytes);
+        let room_bytes = for_text.min(TEXT_BYTES).max(if takes_files { for_file } else { 0 });
         for (&bundle, (_, since)) in self.alone.iter_mut().filter(|(_, it)| it.0 == node) {
-            if room_bytes <= self.messages[&bundle] {
+            if room_bytes <= self.messages[&bundle] + HEADERS_BYTES {
                 *since = at;
             } else if *since + PATIENCE + crossing < at {
                 self.lapse.get_or_insert(Lapse { at, node, bundle });
