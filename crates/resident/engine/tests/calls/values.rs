@@ -27,6 +27,8 @@ struct Shift {
     callers_backups: BTreeMap<usize, Base64>,
     /// Each with the name that it gave. All words differ, and so do all replies.
     words: BTreeMap<String, Option<String>>,
+    /// Those whose caller has gone back to a backup that keeps her name from the desks, so that she gives it no more.
+    withdrawn: BTreeSet<String>,
     /// Each with the latest word that its author had from that caller, and its author's name.
     replies: BTreeMap<String, (String, &'static str)>,
     /// Those whose cancellation a gateway has had.
@@ -42,7 +44,8 @@ impl Shift {
         let callers = [ana, county.settle("Ben", HILL)];
         let (rng, dispatchers, recruits) =
             (ChaCha8Rng::seed_from_u64(seed), vec![maria, dev, pat], vec!["Tom", "Uma"]);
-        let (backup, callers_backups, words, replies, cancelled, marked, closed) = Default::default();
+        let (backup, callers_backups, words, withdrawn, replies, cancelled, marked, closed) =
+            Default::default();
         Self {
             county,
             rng,
@@ -52,6 +55,7 @@ impl Shift {
             backup,
             callers_backups,
             words,
+            withdrawn,
             replies,
             cancelled,
             marked,
@@ -91,7 +95,16 @@ impl Shift {
                 county.go(caller, gateway);
                 county.run_s(5);
                 match self.callers_backups.remove(&caller) {
-                    Some(backup) => county.restore(caller, backup),
+                    Some(backup) => {
+                        county.restore(caller, backup);
+                        if county.engine(caller).status().me.as_ref().unwrap().shares_name != Some(true) {
+                            let hers = self
+                                .words
+                                .iter()
+                                .filter(|(_, it)| it.as_deref() == Some(county.apps[caller].name));
+                            self.withdrawn.extend(hers.map(|(words, _)| words.clone()));
+                        }
+                    }
                     None => _ = self.callers_backups.insert(caller, county.back_up(caller)),
                 }
             }
@@ -215,7 +228,7 @@ impl Shift {
     fn check_that_all_have_the_names(&mut self) {
         self.dispatchers.iter().chain(&self.callers).for_each(|&who| self.county.start(who));
         self.county.run_s(100);
-        for (words, name) in &self.words {
+        for (words, name) in self.words.iter().filter(|(words, _)| !self.withdrawn.contains(*words)) {
             for &who in &self.dispatchers {
                 let Some(shown) = self.county.shown(who, words) else { continue };
                 assert_eq!(shown.call.unwrap().name, *name, "{words} for {}", self.county.apps[who].name);
