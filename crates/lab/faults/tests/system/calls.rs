@@ -238,3 +238,21 @@ fn a_shown_call_goes_round_to_the_other_part_of_its_county() {
         assert!(matches!(shown(&outcome)[..], [(BOB, 100), (CAI, 160..200)]), "{:?}", shown(&outcome));
     }
 }
+
+#[test]
+fn a_crowd_of_untaken_calls_leaves_duty_for_an_emergency() {
+    let mut story = Story::new([0, 0], &[], &[&[0, 1]]);
+    story.region.channels[0].duty = 0.01;
+    (story.desks, story.unattended, story.crowd) = (vec![BOB, CAI], vec![BOB], vec![0; 40]);
+    (0..30).for_each(|number| _ = story.send(10 + number, [ANN, CAI], 500));
+    for number in 0..40 {
+        let (at_s, from) = (900 + 2 * u64::from(number), ResidentId(3 + number));
+        let text = format!("The water is in the house at {number} Elm Street. We are four, upstairs").into();
+        story.at(at_s, Action::Call(Notice { id: MessageId::Number(at_s), from, text }));
+    }
+    story.send_as(Class::Emergency, 1500, [ANN, CAI], 90);
+    let history = story.play(12 * HOUR_S, &[]).history;
+    let shown = history.iter().filter(|it| matches!(it.what, What::Shown { .. })).map(|it| it.at.as_secs());
+    let shown = Vec::from_iter(shown.filter(|at_s| (900..1560).contains(at_s)));
+    assert!(matches!(shown[..], [1500..1560]), "{shown:?}");
+}

@@ -3,12 +3,13 @@
 //! An answer sets out as an urgent receipt. Where emergencies leave no lull, or only their own reserve of duty, that
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
 //! node, and they share a frame. So does urgent news of a move, for want of which an emergency may wait, and much later any other urgent note.
-//! A call on its way to the next desk is far longer, so it joins them only when no emergency or answer waits.
+//! A call on its way to the next desk is far longer, so it joins them only when no emergency or answer waits, and within a share of the duty.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::{Call, Instant, Lane};
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
 use super::calls::wait_for;
@@ -31,6 +32,10 @@ const LONGEST_PACING: Duration = Duration::from_secs(15);
 const MOVE_OVERDUE: Duration = Duration::from_secs(10);
 const NOTE_OVERDUE: Duration = Duration::from_secs(300);
 
+/// Moves that join the emergencies take one part in so many of a window's duty. That is half of the least that texts leave.
+const MOVES_SHARE: u32 = 16;
+const MOVES_WINDOW: Duration = Duration::from_secs(3600);
+
 #[derive(Default)]
 pub struct Answers {
     /// Those that this node holds as urgent receipts, by when they are overdue.
@@ -41,6 +46,8 @@ pub struct Answers {
     moves: BTreeMap<(Instant, Key), Fingerprint>,
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
+    /// Another, for the duty that moves have taken as emergencies.
+    moves_paid_at: Instant,
 }
 
 impl Answers {
@@ -101,7 +108,15 @@ impl Answers {
             Vec::from_iter(self.moves.extract_if(..=(cx.now, Key(u32::MAX)), |_, _| true))
         {
             let Some(entry) = waiting(cx, key, fingerprint) else { continue };
-            if self.answers.is_empty() && self.rested_at <= cx.now && !has_emergencies_ahead(cx, &entry) {
+            let sealed_bytes = cx.custody.bundle(cx.now, key).map_or(0, |it| it.envelope.sealed.len() as u32);
+            let journey = Journey { target: entry.course.target, lane: Lane::Emergency, sealed_bytes };
+            let paid_at = self.moves_paid_at.max(cx.now) + cx.routes.toll(cx.now, journey) * MOVES_SHARE;
+            if paid_at <= cx.now + MOVES_WINDOW
+                && self.answers.is_empty()
+                && self.rested_at <= cx.now
+                && !has_emergencies_ahead(cx, &entry)
+            {
+                self.moves_paid_at = paid_at;
                 promote(cx, key, &entry);
                 cx.routes.withdraw(Lane::UrgentReceipt, |ticket| cx.custody.redeem(ticket).is_none());
             } else {

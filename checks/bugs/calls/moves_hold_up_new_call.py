@@ -1,0 +1,48 @@
+"""Only a radio with 1% duty joins two desks, and texts have used their part of it. Forty residents call the hall, where nobody touches Maria's laptop.
+Two minutes later its battery is flat, and Ben calls. Right: Tom, on the hill, has his call within a minute. (CONTROL: Maria has taken the forty.)"""
+
+import base64
+import os
+import time
+
+from apps import app, lines, resident, send
+from calls_rig import keep_apart, start
+from desks import appoint_desks, attach, queue
+from radios import Air
+from regions import channel, gateway, modem, region
+from rig import BASE, CONTROL, finish, kill, until
+
+CALLERS = [f"caller{n}" for n in range(40)]
+WORDS = "The water is in the house at {} Elm Street. We are four, upstairs, and my father can't walk"
+air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
+region(
+    gateway("hall", 0) + radio,
+    gateway("hill", 1) + radio,
+    channel("hall", "hill").replace("duty = 0.1", "duty = 0.01"),
+)
+appoint_desks({"maria": "hall", "tom": "hill"})
+for who in [*CALLERS, "ben"]:
+    resident(who, "hall")
+app("ben", "add", resident("cai", "hill")), app("cai", "add", app("ben", "card").stdout.strip())
+keep_apart(hall=["maria", "ben", *CALLERS], hill=["tom", "cai"])
+start("hall", "hill")
+maria, *_ = attach("maria", 0), attach("tom", 1), attach("cai", 2), attach("ben", 3)
+assert send("ben", "cai", "Are you there?", "delivered", 120)
+for letters in 3000, 2000, *[500] * 6:
+    before = air.seconds
+    assert send("ben", "cai", base64.b64encode(os.urandom(letters))[:letters].decode(), "saved")
+    if not until(lambda: air.seconds > before + letters / 320, 30):
+        break
+    time.sleep(4)
+for n, who in enumerate(CALLERS):
+    app(who, "call", WORDS.format(n))
+if CONTROL:
+    app("maria", "mark", "taken", *[it["id"] for it in lines("maria", "calls")])
+time.sleep(130)
+kill(maria), time.sleep(2)
+app("ben", "call", WORDS.format(99), "--until", "saved")
+finish(
+    until(lambda: time.sleep(2) or (WORDS.format(99), "shown") in queue("tom"), 60),
+    "Tom has the new call within a minute",
+    f"he has {len(queue('tom'))} calls, and the air has had {air.seconds:.0f} s",
+)
