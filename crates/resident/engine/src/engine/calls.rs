@@ -61,6 +61,7 @@ impl Engine {
 
     pub(super) fn share_name(&mut self, is_shared: bool) -> Result<(), Problem> {
         if self.shares_name != Some(is_shared) {
+            self.outdate_backup()?;
             self.store.set_shares_name(is_shared)?;
             self.shares_name = Some(is_shared);
         }
