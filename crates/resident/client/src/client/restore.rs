@@ -15,8 +15,10 @@ impl<S: Storage> Client<S> {
         self.moved_in(now)
     }
 
-    /// The same, if the other copy stopped as it made the backup. Its waiting calls go on from here.
+    /// The same, if the other copy stopped as it made the backup. Its waiting calls go on from here, unless
+    /// they are so old that the backup has more likely been opened before.
     pub fn moved_in(&mut self, now: Instant) -> Result<(), Error> {
+        self.withhold_old_calls(now)?;
         self.profile.is_displaced = false;
         // What a gateway confirmed was another device's clock.
         self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);

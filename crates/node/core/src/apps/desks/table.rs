@@ -320,8 +320,7 @@ impl Table {
                 break;
             }
             if !entry.is_open || is_old && (entry.need.is_none() || !entry.is_member()) {
-                let trace =
-                    Some(entry.call().trace()).filter(|it| is_old && !entry.is_open && !it.is_empty());
+                let trace = Some(entry.call().trace()).filter(|it| is_old && !it.is_empty());
                 match trace {
                     Some(trace) => self.keep_trace(cx, (changed, name), &trace),
                     None => _ = self.remove(name),

@@ -173,6 +173,12 @@ impl<S: Storage> Client<S> {
         );
     }
 
+    pub(in crate::client) fn withhold_old_calls(&mut self, now: Instant) -> Result<(), Error> {
+        let old = self.calls.own.values().filter(|it| it.age(now, self.wall(now)) >= Draft::DEFAULT_LIFETIME);
+        let old = Vec::from_iter(old.map(|it| it.draft.id));
+        self.withhold_waiting_calls(|id| old.contains(&id))
+    }
+
     /// Stops these among the calls that no node has saved.
     pub fn withhold_waiting_calls(&mut self, which: impl Fn(MessageId) -> bool) -> Result<(), Error> {
         self.note_withheld()?;
