@@ -195,6 +195,8 @@ pub enum CallEvent {
     },
     Named {
         caller: u64,
+        /// This word has the name even if it was shown with another.
+        word: Option<CallId>,
         name: String,
     },
     /// Later events give this in place of the key of one whom the plan no longer lists.

@@ -143,7 +143,7 @@ fn a_desk_that_remembers_nothing_opens_it_answers_and_gets_the_name() {
     let [call] = &shown(&world, DAY)[..] else { panic!("it is shown") };
     assert!(
         events(&world, DAY)
-            .any(|event| *event == CallEvent::Named { caller: call.caller, name: "Ana".into() })
+            .any(|event| *event == CallEvent::Named { caller: call.caller, word: None, name: "Ana".into() })
     );
     assert_eq!(states(&world), [Saved, Shown]);
 }
@@ -169,7 +169,8 @@ fn a_colleague_who_missed_the_enrolment_asks_for_the_name_once() {
     let first = press(&mut world, draft(1, "help"));
     world.hand(DAY, &first);
     world.flush();
-    let named = CallEvent::Named { caller: shown(&world, NIGHT)[0].caller, name: "Ana".into() };
+    let call = &shown(&world, NIGHT)[0];
+    let named = CallEvent::Named { caller: call.caller, word: Some(call.call), name: "Ana".into() };
     assert!(events(&world, NIGHT).any(|event| *event == named));
     assert_eq!(states(&world), [Saved, Shown]);
 

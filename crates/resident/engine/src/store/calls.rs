@@ -67,10 +67,11 @@ impl Store {
             }
 
             CallEvent::Shown(shown) => self.put_shown_call(shown, revisions),
-            CallEvent::Named { caller, name } => {
-                let sql = "UPDATE message SET call = json_set(call, '$.name', ?) WHERE contact = ? AND call_id IS NOT NULL
-                    AND call ->> 'name' IS NULL";
-                self.run(sql, (one_line(name), hex::encode(party::caller(*caller).0)))?;
+            CallEvent::Named { caller, word, name } => {
+                let sql = "UPDATE message SET call = json_set(call, '$.name', ?1) WHERE contact = ?2 AND call_id IS NOT NULL
+                    AND (call ->> 'name' IS NULL OR call_id = ?3 AND call ->> 'name' != ?1)";
+                let word = word.map(|it| it.0.cast_signed());
+                self.run(sql, (one_line(name), hex::encode(party::caller(*caller).0), word))?;
                 if self.db.changes() == 0 {
                     return Ok(());
                 }

@@ -175,3 +175,25 @@ fn of_two_who_took_a_call_only_the_one_who_is_still_listed_has_it() {
     assert_eq!(county.standing(maria, "help"), by(Stage::Taken, "Maria"));
     county.mark(maria, "help", Mark::Closed);
 }
+
+#[test]
+fn a_restored_desk_gives_a_call_only_the_name_that_its_caller_has_now() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    enrol(&mut county, ana);
+    let backup = county.back_up(maria);
+    county.order(ana, harbor_engine::api::Command::Rename { name: "Rosa".into() });
+    county.run_s(5);
+    county.stop(dev);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.call(ana, "help");
+    county.stop(ana);
+    let tom = county.settle("Tom", HALL);
+    county.list(tom);
+    county.publish();
+    county.start(tom);
+    county.run_s(5);
+    for who in [maria, tom] {
+        assert_eq!(county.shown(who, "help").unwrap().call.unwrap().name.as_deref(), Some("Rosa"));
+    }
+}

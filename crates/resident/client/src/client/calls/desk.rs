@@ -24,6 +24,7 @@ const MOST_TICKETS: usize = 4;
 const MOST_RECALLED: usize = 16;
 /// Above a mailbox's row.
 const FORGETFUL: u64 = 1 << 32;
+const ENROLLED: u64 = 2 << 32;
 /// Above a ticket's number.
 const NAMELESS: u64 = 1 << 48;
 /// A bundle's age may be low by this much.
@@ -289,6 +290,16 @@ impl<S: Storage> Client<S> {
     /// When an app of this mailbox last said that it may have forgotten its calls, and the end of its stamp.
     pub(super) fn forgetting_of(&self, mailbox: Mailbox) -> Result<Option<(Instant, u16)>, Error> {
         self.records.find(Table::CallsOf, FORGETFUL | row_of(mailbox))
+    }
+
+    pub(super) fn note_enrolled_since_restore(&mut self, mailbox: Mailbox) {
+        self.records.put(Table::CallsOf, ENROLLED | row_of(mailbox), &self.restore);
+    }
+
+    /// A backup may have a name that its caller has since replaced.
+    pub(super) fn may_have_old_name(&self, mailbox: Mailbox) -> Result<bool, Error> {
+        Ok(self.was_restored()
+            && self.records.find(Table::CallsOf, ENROLLED | row_of(mailbox))? != Some(self.restore))
     }
 
     fn take_desk_row(&mut self) -> bool {

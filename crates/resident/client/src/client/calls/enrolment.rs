@@ -290,7 +290,9 @@ impl<S: Storage> Client<S> {
     ) -> Result<Enrolled, Error> {
         let name = enrolment.as_ref().map_or("", |it| cut_short(&it.name)).to_owned();
         let (ticket, mut was_awaited) = (self.calls.roles[role].ticket_for(secret, mailbox), false);
+        let mut is_told = false;
         let is_theirs = self.edit_caller(role, mailbox, ticket.0, Some(secret), |caller| {
+            is_told = enrolment.as_ref().is_some_and(|it| it.stamp_ms >= caller.stamp_ms);
             if let Some(enrolment) =
                 enrolment.filter(|it| caller.name.is_none() || it.stamp_ms > caller.stamp_ms)
             {
@@ -298,8 +300,14 @@ impl<S: Storage> Client<S> {
                 was_awaited = std::mem::take(&mut caller.is_awaited);
             }
         })?;
+        let was_doubted = is_told && self.may_have_old_name(mailbox)?;
+        if was_doubted {
+            self.note_enrolled_since_restore(mailbox);
+        }
         if was_awaited && !name.is_empty() {
-            self.tell(CallEvent::Named { caller: ticket.0.number(), name: name.clone() });
+            self.tell(CallEvent::Named { caller: ticket.0.number(), word: None, name: name.clone() });
+        }
+        if (was_awaited || was_doubted) && !name.is_empty() {
             self.name_calls_from(now, mailbox)?;
         }
         Ok(Enrolled {

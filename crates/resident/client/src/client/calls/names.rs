@@ -20,7 +20,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// A word's name, unless that has yet to come, and the answer that its caller is owed. The call gains a name that only
-    /// this desk had.
+    /// this desk had. One from a backup is shown, but the call gets it only from her.
     pub(super) fn name_word(
         &mut self,
         call: &mut Call,
@@ -32,8 +32,10 @@ impl<S: Storage> Client<S> {
         }
         let mut kept = self.callers_names(call);
         kept.sort_by_key(|&(word, _)| word == opened.id);
-        if let Some((_, name)) = kept.pop_if(|_| known.is_none()) {
-            return Ok((Some(name), ToCaller::Shown));
+        if known.is_none() || self.may_have_old_name(opened.mailbox)? {
+            return Ok(kept
+                .pop()
+                .map_or((known, ToCaller::ShownUnnamed), |(_, name)| (Some(name), ToCaller::Shown)));
         }
         let new = known.clone().filter(|name| !name.is_empty() && kept.iter().all(|(_, it)| it != name));
         let remark = new.and_then(|name| self.seal_remark(&Remark::Caller { word: opened.id, name }));

@@ -90,7 +90,7 @@ impl<S: Storage> Client<S> {
                 }
                 Remark::Caller { word, name } => {
                     let Some(Shown { caller, .. }) = self.shown_word(name_of(word))? else { continue };
-                    names.push(CallEvent::Named { caller, name });
+                    names.push(CallEvent::Named { caller, word: Some(word), name });
                     kept.read.insert(print);
                 }
                 Remark::Dispatcher { .. } => {}
