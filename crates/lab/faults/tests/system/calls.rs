@@ -247,7 +247,7 @@ fn a_crowd_of_untaken_calls_leaves_duty_for_an_emergency() {
     (0..30).for_each(|number| _ = story.send(10 + number, [ANN, CAI], 500));
     for number in 0..40 {
         let (at_s, from) = (900 + 2 * u64::from(number), ResidentId(3 + number));
-        let text = format!("The water is in the house at {number} Elm Street. We are four, upstairs").into();
+        let text = format!("The water is in the house at {number} Elm Street. We are four, upstairs");
         story.at(at_s, Action::Call(Notice { id: MessageId::Number(at_s), from, text }));
     }
     story.send_as(Class::Emergency, 1500, [ANN, CAI], 90);
