@@ -12,6 +12,6 @@
 
 **Cost.** One short word by IP to each such node, for each message to another county.
 
-**In a county between.** No release crosses a border or the air, so the same happened there. A node now drops the files that have gone round as soon as its store refuses anything. They are in other hands, which bring them back if they find no way, and their origins still repair them. `mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between` failed without that.
+**In a county between.** No release crosses a border or the air, so the same happened there. A node whose store refuses anything now drops a file that [seems to have got round](gone_round_photo_misses_ferry.md). Its origin still repairs it. `mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between` failed without that.
 
 A copy that is in nobody's way still waits there, and crosses the window once.

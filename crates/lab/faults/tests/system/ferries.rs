@@ -11,6 +11,8 @@ use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
 const DAILY: &str =
     "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 86400, for_s = 1800, offset_s = 43200";
 
+const FERRY_S: u64 = 12 * HOUR_S;
+
 fn write_all(story: &mut Story, at_s: u64) {
     for (class, bytes) in [(Class::Emergency, 60), (Class::Normal, 60), (Class::Bulk, 200_000)] {
         story.send_as(class, at_s, [ANN, BOB], bytes);
@@ -155,4 +157,16 @@ fn send_photos_round(counties: &str) {
 #[test]
 fn mail_that_has_gone_round_leaves_its_room_at_a_window_in_a_county_between() {
     send_photos_round("abcd");
+}
+
+/// The third county has no way on, so each comes back to the pier, whose store then refuses the rest.
+#[test]
+fn photos_that_have_come_back_to_a_full_pier_take_the_first_ferry() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (0, 2, WIFI), (0, 1, DAILY), (0, 3, WIFI)];
+    let mut story = Story::of_counties("abca", [3, 1], &links, &[]);
+    [1, 3].into_iter().for_each(|node| story.region.nodes[node].storage_bytes = 64 << 20);
+    [0, 1].into_iter().for_each(|link| story.sever(link));
+    (0..8).for_each(|turn| _ = story.send_as(Class::Bulk, FERRY_S - 300 + 3 * turn, [ANN, BOB], 2_000_000));
+    story.at(FERRY_S - 200, Action::Kill(vec![NodeId(2)]));
+    story.play(FERRY_S + 100, &["unshown=0", "refused=0"]);
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Lane, Trail};
+use harbor_bundle::{Instant, Lane, Trail};
 use harbor_routing::{Exit, Hop, Journey};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
@@ -19,6 +19,8 @@ use crate::transit::journey;
 /// A shorter wait is worth no copy. Nor is one under this part of a bundle's age, so copies that come back die out.
 const LEAST_WAIT: Duration = Duration::from_secs(60);
 const AGE_PARTS: u32 = 8;
+/// A neighbour that has no way on has handed a file back by then.
+const RETURN_TIME: Duration = Duration::from_secs(60);
 
 /// The bundles that have been looked at.
 #[derive(Default)]
@@ -29,7 +31,9 @@ enum Round {
     NoneOpen,
     /// With the trail that it had, for the copy that stays.
     Going(Trail),
-    Gone,
+    Gone(Instant),
+    /// Another copy has come since, and this one stands for it.
+    Back,
 }
 
 impl Windows {
@@ -49,7 +53,7 @@ impl Windows {
     /// For a bundle that has been handed over. True if it has only gone round, and stays.
     pub fn keeps<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, hop: Option<Hop>) -> bool {
         let Some(&Round::Going(trail)) = self.0.get(&(key, entry.fingerprint)) else { return false };
-        self.0.insert((key, entry.fingerprint), Round::Gone);
+        self.0.insert((key, entry.fingerprint), Round::Gone(cx.now));
         let graph = cx.routes.graph();
         let guest = hop.and_then(|hop| graph.plan().region.guest(graph.contact(hop).peer));
         if guest.is_some_and(|guest| guest.name.county() == entry.course.target.county()) {
@@ -60,16 +64,32 @@ impl Windows {
         true
     }
 
-    /// For a store that has refused something. No release comes from another county, and a file that has gone round is in
-    /// other hands, which bring it back if they find no way.
-    pub fn make_room<D: Disk>(&self, cx: &mut Context<D>) {
-        for (&(key, whose), _) in self.0.iter().filter(|&(_, &round)| round == Round::Gone) {
-            let entry =
-                cx.custody.index.get(key).filter(|it| (it.fingerprint, it.role) == (whose, Role::Transit));
-            if entry.is_some_and(|it| is_file(cx.custody.sealed_bytes(key, &it).into())) {
-                cx.custody.discard(key);
+    /// Whoever has brought this bundle lets go of it, so the copy that is held here may now be the only one.
+    pub fn note_arrival(&mut self, key: Key, entry: &Entry) {
+        if let Some(round @ Round::Gone(_)) = self.0.get_mut(&(key, entry.fingerprint)) {
+            *round = Round::Back;
+        }
+    }
+
+    /// For a store that has refused something. No release comes from another county, so the file that went round first gives
+    /// way, once there is reason to think that it got through: that way is still open, and nothing has come back by it.
+    pub fn make_room<D: Disk>(&self, cx: &mut Context<D>) -> Option<()> {
+        let (mut gone, mut barred) = (Vec::new(), Vec::new());
+        for (&(key, whose), &round) in &self.0 {
+            match (round, cx.custody.index.get(key).filter(|it| it.fingerprint == whose)) {
+                (Round::Gone(at), Some(entry)) if cx.now - at >= RETURN_TIME => gone.push((at, key, entry)),
+                (Round::Back, Some(entry)) => barred.push(entry.course.target.county()),
+                _ => {}
             }
         }
+        gone.retain(|(_, key, entry)| {
+            entry.role == Role::Transit
+                && !barred.contains(&entry.course.target.county())
+                && is_file(cx.custody.sealed_bytes(*key, entry).into())
+        });
+        let (_, key, entry) = gone.into_iter().min_by_key(|&(at, key, _)| (at, key))?;
+        let journey = journey(cx, key, &entry);
+        way_round(cx, journey, entry.trail).map(|_| cx.custody.discard(key))
     }
 
     /// After a change of routes, which may have moved mail to a window's queue.

@@ -156,6 +156,7 @@ impl Transit {
                 return Some(Verdict::Full);
             };
             self.doubts.note_arrival(cx, &bundle);
+            cx.custody.index.get(key).inspect(|entry| self.ways.windows.note_arrival(key, entry));
             if let Some(charge) = charge {
                 self.shares.charge(charge);
                 self.repeats.note_taken(now, &bundle);
