@@ -10,4 +10,6 @@
 
 **Tests.** `a_bundle_that_the_relay_gives_to_another_links_session_arrives_on_its_own_link` in `carriers/stream/tests/link/foreign.rs`, and the script of this name.
 
-**Later.** Two links to the same neighbour through one relay were still not told apart. What one of them can't open now goes to the others. `so_does_one_where_both_links_lead_to_one_neighbour` shows that. With three such links, the third counts that bundle as forged.
+**Later.** Two links to the same neighbour through one relay were still not told apart. What one of them can't open now goes to the others. `so_does_one_where_both_links_lead_to_one_neighbour` shows that.
+
+With three such links, the third then counted that bundle as forged. The links now share it, and only the last to fail counts it, if none has opened it (`stray.rs`). `with_three_links_to_one_neighbour_only_what_none_opens_counts_as_forged` shows that.

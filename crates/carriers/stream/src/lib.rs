@@ -18,6 +18,7 @@ mod pace;
 mod remnants;
 mod segments;
 mod session;
+mod stray;
 mod wire;
 
 use std::time::Duration;
@@ -41,6 +42,7 @@ use pace::TICK;
 pub use pace::dial_timeout;
 pub use segments::segments;
 use session::{Session, SignedPlan, Terms};
+use stray::Stray;
 pub use wire::VERSION as WIRE_VERSION;
 
 /// Past this many accepted connections that have proven nothing, the oldest makes way.
@@ -141,12 +143,14 @@ impl Streams {
         }
         // A relay knows only this node's name, so where it stands in several links it uses their sessions alike.
         for (came_by, bundle) in std::mem::take(&mut self.outbox.strays) {
-            let may_be_its = |it: &Neighbour| it.is_foreign && it.link != came_by && it.is_source_of(&bundle);
+            let stray = Stray::new(bundle);
+            let may_be_its =
+                |it: &Neighbour| it.is_foreign && it.link != came_by && it.is_source_of(stray.bundle());
             let mut links = self.links.iter_mut().filter(|link| may_be_its(&link.neighbour)).peekable();
             if links.peek().is_none() {
                 self.outbox.count(Fault::Forged);
             }
-            links.for_each(|link| link.take_stray(bundle.clone()));
+            links.for_each(|link| link.take_stray(stray.clone()));
         }
     }
 

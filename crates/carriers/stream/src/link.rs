@@ -10,6 +10,7 @@ use crate::outbox::Outbox;
 use crate::pace::{self, TICK};
 use crate::remnants::Remnants;
 use crate::session::Session;
+use crate::stray::Stray;
 use crate::wire::tcpcl::KEEPALIVE_MESSAGE;
 use crate::{Fault, Output};
 
@@ -35,7 +36,7 @@ pub struct Link {
     /// When [`Link::drive`] next has work, besides the heartbeat.
     pub due: Option<Instant>,
     /// What a foreign relay has brought by another link's session, until this one's takes it, and how many bytes.
-    strays: (Vec<Vec<u8>>, usize),
+    strays: (Vec<Stray>, usize),
     up_since: Instant,
     flaps: usize,
     /// The last session ended with a file under way.
@@ -152,18 +153,18 @@ impl Link {
         }
     }
 
-    pub fn take_stray(&mut self, bundle: Vec<u8>) {
+    pub fn take_stray(&mut self, stray: Stray) {
         if self.strays.1 < MOST_STRAY_BYTES {
-            self.strays.1 += bundle.len();
-            self.strays.0.push(bundle);
+            self.strays.1 += stray.bundle().len();
+            self.strays.0.push(stray);
         }
         self.wake();
     }
 
     pub fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
-        for bundle in std::mem::take(&mut self.strays).0 {
-            session.receive_stray(now, &bundle, &self.neighbour, &mut self.remnants, outbox);
+        for stray in std::mem::take(&mut self.strays).0 {
+            session.receive_stray(now, &stray, &self.neighbour, &mut self.remnants, outbox);
         }
         match session.drive(now, &self.neighbour, &mut self.remnants, backlog, outbox) {
             Ok((state, due)) => {

@@ -16,6 +16,7 @@ use harbor_carrier::{Backlog, ContactState};
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::remnants::Remnants;
+use crate::stray::Stray;
 use crate::wire::payload::{Confirmation, Key, Payload};
 use crate::wire::tcpcl::{self, Message};
 use crate::{Connection, Fault};
@@ -160,12 +161,12 @@ impl Session {
     pub fn receive_stray(
         &mut self,
         now: Instant,
-        bundle: &[u8],
+        stray: &Stray,
         neighbour: &Neighbour,
         remnants: &mut Remnants,
         outbox: &mut Outbox,
     ) {
-        let word = self.receiver.receive_stray(now, bundle, neighbour, remnants, outbox);
+        let word = self.receiver.receive_stray(now, stray, neighbour, remnants, outbox);
         self.hear(now, word, outbox);
     }
 

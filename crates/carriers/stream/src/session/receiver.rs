@@ -18,6 +18,7 @@ use crate::Fault;
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
 use crate::remnants::{MOST_REMNANTS, Remnants};
+use crate::stray::Stray;
 use crate::wire::bpv7;
 use crate::wire::payload::{Confirmation, Fate, Key, Payload, Salt};
 use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT, START};
@@ -192,14 +193,19 @@ impl Receiver {
     pub fn receive_stray(
         &mut self,
         now: Instant,
-        bundle: &[u8],
+        stray: &Stray,
         neighbour: &Neighbour,
         remnants: &mut Remnants,
         outbox: &mut Outbox,
     ) -> Option<ForSender> {
         (self.unanswered.len() < MOST_UNANSWERED).then_some(())?;
         let mut segment = Unanswered { is_stray: true, answer: Some(Answer::Ack), ..Unanswered::default() };
-        let delivered = self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox);
+        let delivered = self.deliver(now, stray.bundle(), &mut segment, neighbour, remnants, outbox);
+        match delivered {
+            Err(Fault::Forged) if stray.may_be_anothers() => return Some(ForSender::Unopened),
+            Err(Fault::Forged) => {}
+            _ => stray.note_opened(),
+        }
         let for_sender = delivered.unwrap_or_else(|fault| segment.reject(fault, outbox));
         self.await_answer(now, segment);
         for_sender

@@ -316,6 +316,34 @@ fn so_does_one_where_both_links_lead_to_one_neighbour() {
     arrives_by_the_session_of_a_link_to(1);
 }
 
+#[test]
+fn with_three_links_to_one_neighbour_only_what_none_opens_counts_as_forged() {
+    let (mut region, now) = (fork(1).0.region.clone(), harbor_bundle::Instant::ZERO + seconds(1000));
+    region.links.push(harbor_region::Link { name: "third".into(), ..region.links[0].clone() });
+    let ((plan, keys), links) = (harbor_region::Plan::with_seeded_keys(region, 1), [0, 1, 2].map(LinkId));
+    let plan = std::sync::Arc::new(plan);
+    let mut b = meet_relay(Side::new(&plan, End::B, &keys[1], 0, now), true);
+    b.offer(now, bundle(Kind::Emergency, 50));
+    let transfer = converse(&mut b, &[]);
+
+    let mut a = Side::new(&plan, End::A, &keys[0], 0, now);
+    a.streams.set_plan(now, &plan, Foreign { links: &links, ..FOREIGN });
+    for link in &links[1..] {
+        let connection = Connection(u64::from(link.0) + 1);
+        a.streams.handle(now, Input::Opened { connection, dialled: Some(*link) });
+        a.streams.handle(now, Input::Received { connection, bytes: relays_greeting().into() });
+    }
+    a.streams.handle(now, Input::Received { connection: Connection(2), bytes: transfer.into() });
+    let mut a = meet_relay(a, false);
+    assert_eq!((a.arrived.len(), a.faults("forged")), (1, 0));
+
+    let (_, strangers) = harbor_region::Plan::with_seeded_keys(plan.region.clone(), 2);
+    let mut stranger = meet_relay(Side::new(&plan, End::B, &strangers[1], 0, now), true);
+    stranger.offer(now, bundle(Kind::Emergency, 50));
+    converse(&mut a, &converse(&mut stranger, &[]));
+    assert_eq!((a.arrived.len(), a.faults("forged")), (1, 1));
+}
+
 fn arrives_by_the_session_of_a_link_to(far_end: usize) {
     let ((plan, keys), now) = (fork(far_end), harbor_bundle::Instant::ZERO + seconds(1000));
     let mut b = meet_relay(Side::new(&plan, End::B, &keys[1], 0, now), true);
