@@ -82,10 +82,15 @@ impl<S: Storage> Client<S> {
         }
         self.take_news(conversation, incoming, &extras)?;
         // The offer that tells of their restore may be lost. The answer to ours says whether they have our key.
-        if is_restored && conversation.sending.ratchet.is_some() && conversation.sending.offer.is_none() {
+        if is_restored && conversation.sending.offer.is_none() && self.relies_on_ratchet(conversation) {
             self.offer(incoming.now, conversation, true);
         }
         Ok(())
+    }
+
+    fn relies_on_ratchet(&self, Conversation { handle, sending, .. }: &Conversation) -> bool {
+        sending.ratchet.is_some()
+            || self.outbox.all_of(*handle).any(|(_, it, sealed)| !it.is_expired && sealed.ratchet.is_some())
     }
 
     /// `rest` follows the time of writing, and is left as the body.
