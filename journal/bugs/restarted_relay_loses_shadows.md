@@ -14,4 +14,5 @@
 
 **Cost.** Two short frames on each port of a relay that starts with texts.
 
-**What is left.** A relay that is rolled back to a disk with other texts looks like one that has passed its texts on. Those wait for their origin's repair.
+**What is left.** A relay that is rolled back to a disk with other texts looks like one that has passed its texts on. Those wait for their origin's repair. `known_issue_the_hop_before_sends_on_what_a_relay_lost_by_a_rollback` shows it.
+The first attempt above would cure it, at those 18 texts for each plain restart. A manifest that carried its store's clock would tell the two apart, but that changes the protocol and has not been built.

@@ -174,3 +174,19 @@ fn the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place() {
     assert!(control <= 2 * TEXTS as usize, "the control: {control}");
     assert!(passed <= 2 * TEXTS as usize, "her texts wait behind later ones, and {passed} pass them");
 }
+
+/// The relay's disk is put back to when it held only the first of her texts, so its manifest seems to say that the rest have gone on.
+#[test]
+#[should_panic(expected = "her texts wait for a repair")]
+fn known_issue_the_hop_before_sends_on_what_a_relay_lost_by_a_rollback() {
+    for (relay, kept_s) in [1, 2].into_iter().flat_map(|relay| [30, 40, 60, 80].map(|at| (NodeId(relay), at)))
+    {
+        let mut story = two_relays();
+        story.at(22, Action::Move { resident: ANN, node: None });
+        story.at(kept_s, Action::Snapshot(vec![relay]));
+        story.at(400, Action::Kill(vec![relay]));
+        story.at(420, Action::Start { nodes: vec![relay], disk: StartDisk::Snapshot });
+        let passed = overtakers(&story.play(24 * HOUR_S, &["unshown=0"]));
+        assert!(passed <= 15, "her texts wait for a repair, and {passed} pass them");
+    }
+}
