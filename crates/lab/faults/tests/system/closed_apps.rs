@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::NodeId;
-use harbor_scenario::{Action, ResidentId, StartDisk, What};
+use harbor_region::{ChannelId, NodeId};
+use harbor_scenario::{Action, Paths, ResidentId, StartDisk, What};
 use harbor_sim::Outcome;
 
 use crate::fairness::shown_s;
@@ -219,4 +219,22 @@ fn a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again() {
     assert!(last_shown_s(false) < 900, "the control");
     let shown_s = last_shown_s(true);
     assert!(shown_s < 900, "the others wait for a later probe, at {shown_s} s");
+}
+
+/// Bob's home loses the text, and then its probe. Each time the channel is out for a minute, so nobody hears its hello.
+#[test]
+fn a_text_that_is_lost_twice_unnoticed_soon_comes_again() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+    close(&mut story, 30, BOB);
+    story.send(60, [ANN, BOB], 40);
+    close(&mut story, 70, ANN);
+    for at_s in [200, HOUR_S] {
+        let paths = Paths { links: Vec::new(), channels: vec![ChannelId(0)] };
+        story.at(at_s - 1, Action::Cut { paths: paths.clone(), from: None });
+        story.at(at_s + 60, Action::Restore(paths));
+        restart(&mut story, at_s, &[1], StartDisk::Empty);
+    }
+    story.go(HOUR_S + 120, BOB, 1);
+    let wait_s = shown_s(&story.play(24 * HOUR_S, &["unshown=0"]), ANN) - HOUR_S;
+    assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
 }
