@@ -30,7 +30,7 @@ The spread came from those: whether a plan went twice, and how many notes crosse
 | Those, and urgent ones too (chosen) | 12.7 h | 14.8 h |
 | The rests without the late answers | 14.7 h | 17.9 h |
 
-Both waits are now a `respite` (`desks/peers.rs`), which needs a scarce radio and a backlog, or an outage would silence an idle channel. Moves have none. Ten seeds then took 10.1 to 17.0 hours, and 10.6 to 14.9 once that day's other fixes had changed the dice. Trial 21051351, which took 24 to 28 hours, now settles within a day.
+Both waits are now a `respite` (`desks/peers.rs`), which needs a scarce radio and a backlog, or an outage would silence an idle channel. Moves have none. Ten seeds then took 10.1 to 17.0 hours, and 10.6 to 14.9 once that day's other fixes had changed the dice. Trial 21051351, which took 24 to 28 hours, now takes 21 to 26. We took it for cured after six lucky dice, but it is still open.
 
 **What is left.** The relay is full until the end, so the rest is speed work. Never answering a digest gave 2.4 hours more, but it is how a wiped gateway recovers.
 
