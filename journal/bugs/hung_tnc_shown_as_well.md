@@ -13,3 +13,5 @@
 **What was passed over.** Taking `Left` as the proof, as an RNode's is only an estimate.
 
 **Cost.** A modem that is well again stays named until its hello has left, which takes seconds unless its duty is spent.
+
+**Later.** Another tester corrected a plain TNC that had been planned as `kiss-ackmode`, and the fault stayed, as plain KISS shows no frame to have left. A change of kind now ends what stood. The script `plain_tnc_stays_hung` shows it.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use harbor_kiss::KissError;
 use harbor_modem::{Fault, ReceiverFault};
-use harbor_region::Port;
+use harbor_region::{ModemKind, Port};
 use harbor_sx1262::ChipError;
 
 use crate::serial_names::SerialNames;
@@ -21,6 +21,8 @@ pub(crate) struct Known {
     pub serial_names: SerialNames,
     /// The faults that opening the modem again doesn't disprove, each with what would. The latest is last.
     standing: Vec<(Proof, String)>,
+    /// What the modem was taken for then.
+    kind: Option<ModemKind>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +48,13 @@ impl Acquaintance {
 }
 
 impl Known {
+    /// Faults may have come of taking it for the wrong kind, and another kind may have no way to disprove them.
+    pub fn take_for(&mut self, kind: ModemKind) {
+        if self.kind.replace(kind) != Some(kind) {
+            self.standing.clear();
+        }
+    }
+
     pub fn note(&mut self, fault: &Fault) {
         use KissError::{Mute, TransmitFailed, Unreported};
         let proof = match (fault.downcast_ref(), fault.downcast_ref()) {

@@ -80,6 +80,7 @@ impl Modem {
         ringer.set_nonblocking(true)?;
         let bell = Bell(sender, Arc::new(ringer));
         let (own_bell, acquaintance): (_, Acquaintance) = (bell.clone(), port.into());
+        acquaintance.known().take_for(channel.radio.kind());
         std::thread::Builder::new().name("modem".into()).spawn(move || {
             let (_stopping, started): (Sender<()>, _) = (stopping, std::time::Instant::now());
             let past = duty_file
