@@ -74,7 +74,7 @@ Left to try: a copy names the dispatcher who passed it on, and only she gets the
 Mail arrives steadily through 112 windows, at 6 KB each. A window holds 18 KB, and the first delivery in any comes after 4 s of dialling, so a day would take a seventh more than we now get from each. That is work on speed, and was not tried.
 Three more from 2015412 to 2083462 were never named.
 
-**Tests.** `an_emergency_is_probed_only_once_under_a_backlog_of_hours` counted 7 or 8 copies of three emergencies before the fix, and allows 3. `known_issue_a_trial_settles_only_after_more_than_a_day` plays `tests/late/21051351`.
+**Tests.** `an_emergency_is_probed_only_once_under_a_backlog_of_hours` counted 7 or 8 copies of three emergencies before the fix, and allows 3. `known_issue_a_trial_with_many_restores_settles_in_half_a_day` plays `tests/late/21051351`.
 It fails on anything but lateness, a pass too.
 
 **Seed 56000977** is of this family. A text is shown, and its sender never has the receipt. It fails at d132dea5 too, passes at 85cb530, and passes without its eight calls, on channels with 1% duty. We traced it no further, and tried no fix.
