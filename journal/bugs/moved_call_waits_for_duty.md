@@ -8,7 +8,10 @@ Found by a tester, which is a model.
 
 **Fix.** Moves have a note of their own under way. After 25 s at a node it joins the emergencies, as does its acknowledgement, unless answers wait there or a new call would be late on that way.
 
-**Tests.** The script, and `untaken_calls_move_on_although_texts_have_used_their_duty` in `lab/faults/tests/system/calls.rs`.
+**It is still open in part.** With no limit the script passed, but [moves then spent all the duty of emergencies](moves_use_up_emergencies_duty.md). Within their share, five of its six calls came in time, in one run.
+A larger share was not tried: by the reserves in `access/duty.rs`, a tenth could leave a new emergency nothing. Shorter rows would help, as a move takes several times the bytes of a first copy.
+
+**Tests.** `untaken_calls_move_on_although_texts_have_used_their_duty` in `lab/faults/tests/system/calls.rs`, whose six calls are shorter. The script is expected to fail.
 
 **What failed.** Hastening moves among the other urgent notes brought four of the six calls, and hastening every urgent note brought one. With moves hastened in the answers' batches, whatever the queues, nodes in trial 51007570 sent on 112 copies of first calls, against 34 without.
 

@@ -47,3 +47,8 @@ Words that another desk takes or closes while their holder is off are not unread
 | `desks_that_showed_one_call_under_different_releases_see_each_others_marks` | It passed in 0.4.0, and is a known issue now |
 | The two in `standby.rs` in which a person now sits at the desk, and the caller's first repeat at 30 minutes where it was 2 | The design asks for both |
 | The others in the calls tests of the client, the engine and the node | They are as strict, or stricter |
+
+## Seeded shifts
+
+`values.rs` in the engine's `calls` plays replies, cancellations, marks, restores, new lists, power cuts and dropped links on real engines and nodes, and checks after each step that desks with one value show one story.
+Its first 1,400 seeds or so found five faults: a name that was asked for under an old key, a name that a later call had withdrawn, a closer who was left out once she had left, a revoked taker who stayed, and a close that was lost as its call moved.
