@@ -1,4 +1,4 @@
-# Three more ways through a split county were not taken
+# Four more ways through a split county were not taken
 
 **Found by** the fault simulator's kind `splits`, in about one seed in a hundred.
 
@@ -9,8 +9,9 @@
 | 301114 | A spare was bound for a node at the other part's border, whose window the neighbour had missed. The neighbour took the cheaper guest of that county, which had just sent it | Mail that a county has turned back, for one of its guests, waits for that very guest |
 | 301186, 301254 | Mail for a visitor went round to a node at the other part's border, and so no longer named her shelter. That node sent it back to her keeper | Nodes note the rolls that pass them (`border/sightings.rs`), and send a spare to the shelter that one names |
 | 301137 | The target lay some districts in from its part's border. By the chart the first part was nearer, so the neighbour handed it back | Spares go to that part's border nodes unless they are in the target's own district |
+| 301582, once shrunk | A resident came to a shelter in the other part while its border was down. Her home heard of that with the next refresh, after 30 minutes | A shelter tells such a home as soon as a way round opens |
 
-**Tests.** The four trials, in `stranded.rs` of `harbor-faults`. Each failed without the fixes.
+**Tests.** The first four trials, in `stranded.rs` of `harbor-faults`, each of which failed without the fixes. For the last, `a_home_soon_hears_of_one_who_came_to_the_other_part_while_its_border_was_down`, whose story took 1,800 s in `harbor sim` without its fix.
 
 **What was rejected.** A second target in a bundle's route would be exact. It needs a new form on links, on the air and on disk, and a roll that is not proved can safely earn a copy.
 

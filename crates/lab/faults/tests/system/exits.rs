@@ -79,3 +79,13 @@ fn a_spare_goes_round_again_if_the_far_border_was_down() {
     story.at(400, Action::Restore(Paths { links: vec![LinkId(2)], channels: Vec::new() }));
     story.settles_by(3600);
 }
+
+#[test]
+fn a_home_soon_hears_of_one_who_came_to_the_other_part_while_its_border_was_down() {
+    let mut story = Story::of_counties("abba", [3, 3], &[(1, 0, WIFI), (2, 1, FIBER), (2, 3, FIBER)], &[]);
+    story.at(44, Action::Move { resident: BOB, node: None });
+    story.send(48, [ANN, BOB], 60);
+    story.outage(1, [58, 120]);
+    story.go(120, BOB, 0);
+    story.settles_by(300);
+}

@@ -33,7 +33,9 @@ pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};
 pub use sightings::{Sightings, follow_sighting, note_passing};
 pub use surplus::Surplus;
-pub use ways::{Ways, by_way_of_home, send_spare_abroad, try_other_parts, turn_to_heir};
+pub use ways::{
+    Ways, by_way_of_home, may_be_in_other_part, send_spare_abroad, try_other_parts, turn_to_heir,
+};
 
 /// What one node knows of a border.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -216,6 +216,13 @@ pub(super) fn send_round_again<D: Disk>(cx: &mut Context<D>, key: Key, entry: En
     }
 }
 
+/// Whether one of this county's nodes has no route, and a neighbour may lead there.
+pub fn may_be_in_other_part<D>(cx: &mut Context<D>, node: NodeId) -> bool {
+    cx.routes.graph().plan().region.treaties.is_some()
+        && (cx.routes.name_in_other_part(cx.now, node).is_some()
+            || !cx.routes.doors_to(cx.now, node).is_empty())
+}
+
 pub(super) fn is_dead_end<D>(cx: &Context<D>, entry: &Entry) -> bool {
     cx.routes.graph().plan().region.code().is_some_and(|code| entry.trail.dead_ends.contains(&Some(code)))
 }

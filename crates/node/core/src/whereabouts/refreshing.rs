@@ -13,7 +13,7 @@ use harbor_region::{CountyCode, NodeId};
 
 use super::announcing::DOUBT;
 use super::batches::is_staying;
-use crate::border::NOTE_BYTE;
+use crate::border::{NOTE_BYTE, may_be_in_other_part};
 use crate::context::Context;
 use crate::custody::Sender;
 
@@ -28,6 +28,9 @@ const REFRESHES_ABROAD: [Duration; 2] = [Duration::from_secs(30), Duration::from
 const VISITOR_BYTES: [u32; 2] = [24, 110];
 /// A county between may pass nothing on, so a refresh also goes round one this often.
 const BYPASS_EVERY: Duration = Duration::from_secs(2 * 3600);
+
+/// A border that comes and goes has a home in another part told no more often than this.
+const ROUND_GAP: Duration = Duration::from_secs(300);
 
 /// A visitor to tell of.
 pub struct Visitor {
@@ -61,6 +64,8 @@ struct Refresh {
     bypass_due: Instant,
     /// When a node on the way there was last found down, of those that are back.
     outage: Option<Due>,
+    /// A neighbour may lead to the home, in another part of this county.
+    has_way_round: bool,
 }
 
 impl Refresh {
@@ -110,6 +115,7 @@ impl Refreshes {
                 wait,
                 bypass_due: cx.now + wait,
                 outage: outage(cx, keeper),
+                has_way_round: may_be_in_other_part(cx, home),
             };
             let refresh = self.homes.entry(home).or_insert_with(first);
             (refresh.due, refresh.wait) = (refresh.due.min(cx.now + wait), wait);
@@ -129,6 +135,11 @@ impl Refreshes {
             if std::mem::replace(&mut refresh.outage, outage) != outage {
                 // A node that comes and goes must not have a crowd told of each time.
                 refresh.due = refresh.due.min(refresh.sent_at.map_or(cx.now, |at| at + REFRESHES[0]));
+            }
+            if !std::mem::replace(&mut refresh.has_way_round, may_be_in_other_part(cx, home))
+                && refresh.has_way_round
+            {
+                refresh.due = refresh.due.min(refresh.sent_at.map_or(cx.now, |at| at + ROUND_GAP));
             }
             if let Some(keeper) = keeper.filter(|keeper| keeper.is_abroad()) {
                 let is_slow = cx.routes.outlook(cx.now, keeper) != Outlook::Fast;

@@ -11,6 +11,7 @@ use harbor_region::NodeId;
 
 use super::Desks;
 use super::carried::carried;
+use crate::border::may_be_in_other_part;
 use crate::context::Context;
 
 /// A call that has not changed goes again after each of these.
@@ -25,18 +26,12 @@ const REPEATS: [Duration; 4] = [
 #[derive(Default)]
 pub struct Round(BTreeMap<(Name, NodeId), (Digest, usize, Option<Instant>)>);
 
-fn may_be_beyond<D>(cx: &mut Context<D>, node: NodeId) -> bool {
-    cx.routes.graph().plan().region.treaties.is_some()
-        && (cx.routes.name_in_other_part(cx.now, node).is_some()
-            || !cx.routes.doors_to(cx.now, node).is_empty())
-}
-
 impl Desks {
     /// Returns when to look again.
     pub(super) fn send_round<D>(&mut self, cx: &mut Context<D>) -> Option<Instant> {
         let mut last = std::mem::take(&mut self.round.0);
         let gateways = self.peers.out_of_reach().chain(self.places.iter().map(|stop| stop.gateway));
-        let beyond = BTreeSet::from_iter(gateways.filter(|&node| may_be_beyond(cx, node)));
+        let beyond = BTreeSet::from_iter(gateways.filter(|&node| may_be_in_other_part(cx, node)));
         if beyond.is_empty() {
             return None;
         }
