@@ -6,8 +6,8 @@
 
 **Cause.** With no plan of the folder's own and no older spare to compare with, `spare-key` listed every key of the copied plan as trusted.
 
-**Fix.** Such a spare lists no keys, like one of release 0.3.0. Overruling with it then asks for a plan that she installed, or for the names of her own nodes and desks.
+**Fix.** `spare-key` refuses until she has signed her region file, or copied in a plan that she had installed. The first try wrote a spare with no list, which [had a fault of its own](spare_without_list_keeps_thief.md).
 
 **Tests.** `a_spare_that_is_made_beside_only_a_copied_plan_vouches_for_nobody_in_it`, which failed without the fix.
 
-**Cost.** An operator whose copied plan was honest must name her nodes if she later loses the folder too, unless she has made a further spare after signing.
+**Cost.** One more command in such a folder.

@@ -113,7 +113,7 @@ impl<'a> Facts<'a> {
 
     /// Those of the nodes that the message has lost only to messages whose words for them have not come.
     fn lingering(&self, incident: &Incident, message: &Message, lost: Nodes) -> (Nodes, u32) {
-        let (mut awaited, mut nodes, mut until_s) = (Vec::new(), Nodes::new(), u32::MAX);
+        let (mut unsettled, mut nodes, mut until_s) = (Vec::new(), Nodes::new(), u32::MAX);
         for later in incident.members().filter(|it| it.worded_until_s > 0 && it.name != message.name) {
             let mut lacking = lost.clone();
             lacking.retain(|&node| {
@@ -123,16 +123,18 @@ impl<'a> Facts<'a> {
                         .iter()
                         .any(|it| it.dossier.is_test == later.is_test && it.settles(later, node))
             });
-            if !lacking.is_empty() {
-                lacking = incident.remains(later, lacking);
+            if lacking.is_empty() {
+                continue;
             }
-            if !lacking.is_empty() {
-                awaited.push(later.name);
-                nodes.extend(&lacking);
+            // One that another has replaced is awaited no longer, but has brought them no words either.
+            unsettled.push(later.name);
+            let awaiting = incident.remains(later, lacking);
+            if !awaiting.is_empty() {
+                nodes.extend(awaiting);
                 until_s = until_s.min(later.worded_until_s);
             }
         }
-        (incident.without(&|name| awaited.contains(&name)).remains(message, nodes), until_s)
+        (incident.without(&|name| unsettled.contains(&name)).remains(message, nodes), until_s)
     }
 }
 

@@ -56,10 +56,12 @@ impl Deployment {
             let spares = Vec::from_iter(old_spare.map(SpareFile::load).transpose()?);
             let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
             plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
-            let roll = self.roll_to_vouch_for(&plan, spares.first());
-            let text = roll.map_or_else(|| spare.to_toml(), |roll| SpareFile::to_toml(&spare, &roll));
+            let roll = self.roll_to_vouch_for(&plan, spares.first()).context(
+                "the folder's only plan was copied in, and a spare key would vouch for any key that a thief has put there; \
+                 sign your region file first",
+            )?;
             write_private(&note, spare.id().0)?;
-            write_private(&std::path::absolute(file)?, text)?;
+            write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
         }
         let serial = self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })?;
         harbor_lasting::remove(&note)?;

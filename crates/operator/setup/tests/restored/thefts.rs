@@ -206,10 +206,12 @@ fn a_spare_that_is_made_beside_only_a_copied_plan_vouches_for_nobody_in_it() -> 
     office.sign(false, Region { nodes: with(&["theirs"])?.nodes, ..ring(&[1, 2])? }, &[])?;
     office.lose_backup()?;
     fs::copy(office.newest.join("operator.key"), office.backup.join("operator.key"))?;
-    let spares = [office.name_spare(true, "spare", None)?];
-    let refusal = office.overrule(&spares, &[]).err().map(|error| error.to_string());
-    assert!(refusal.is_some_and(|it| it.contains("the desk \"d2\"")), "the thief's keys were kept");
+    let refusal = office.name_spare(true, "spare", None).err().map(|error| error.to_string());
+    assert!(refusal.is_some_and(|it| it.contains("sign your region file")), "the thief's keys were listed");
     fs::write(office.backup.join("own.plan"), installed)?;
+    let spares = [office.name_spare(true, "spare", None)?];
+    fs::remove_file(office.backup.join("own.plan"))?;
+    fs::write(office.backup.join("own.plan"), [])?;
     assert_eq!(trusted(&office.overrule(&spares, &[])?.0), trusted(&own));
     Ok(())
 }

@@ -68,7 +68,8 @@ impl<S: Storage> Client<S> {
 
     /// Whether it gives this resident the words of a file that an earlier alert gives them.
     pub(super) fn repeats_file(&self, signed: &Signed, earlier: &Signed) -> bool {
-        let file = |it: &Signed| it.alert().extras.source?.file();
+        // A block that takes effect later may have the same words.
+        let file = |it: &Signed| it.alert().extras.source.and_then(|it| Some((it.file()?, it.early_blocks)));
         let is_same = |(a, b): (Warning, Warning)| {
             (&a.wordings, a.is_test) == (&b.wordings, b.is_test) && self.are_for_one_place(&a, &b)
         };
@@ -104,8 +105,7 @@ impl<S: Storage> Client<S> {
             return Some(alert);
         };
         let (is_reader, mut left) = (!self.is_alerter(), left.clone());
-        if is_reader && self.wall(now).min(self.gateway_time(now).unwrap_or(self.wall(now))) < unix(*until_s)
-        {
+        if self.wall(now).min(self.gateway_time(now).unwrap_or(self.wall(now))) < unix(*until_s) {
             left.extend(lingering);
         }
         let has_ended_here = alert.is_here

@@ -54,7 +54,16 @@ pub struct Record {
     #[serde(default)]
     pub waiting: Nodes,
     #[serde(default)]
+    pub zones: Option<Zones>,
+    #[serde(default)]
+    pub has_only_points: bool,
+}
+
+/// What a message calls its areas.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Zones {
     pub codes: BTreeSet<String>,
+    pub names: BTreeSet<String>,
 }
 
 pub struct History {

@@ -1,52 +1,48 @@
 //! Where a file, read by its letter, would do what neither its office nor the alerters meant.
 
-use harbor_alert::Source;
-use harbor_cap::Message;
+use harbor_alert::{Ending, Nodes, Source};
 use harbor_client::KnownAlert;
 
-use super::history::{History, Record, short};
+use super::history::{History, Record, Zones, short};
 use super::steps::{Standing, Steps};
 use super::times::CLOCK_SLACK_S;
-use super::{parts, union};
 use crate::api::{Alert, Problem};
-use crate::engine::Region;
 
-/// Whether it updates an alert for the whole region, and draws the same part that that one's file drew, or only points.
-/// Its outline then says no more about this region than that file's did.
-pub fn follows_one_for_everywhere(
-    region: &Region,
-    message: &Message,
-    record: &Record,
-    in_force: &[Standing],
-) -> bool {
-    let mut shapes = message.infos.iter().flat_map(|info| &info.shapes);
-    let has_only_points = record.shapes.is_some() && shapes.all(|it| it.is_point());
-    let is_followed = |source: Source| {
+/// Whether the file updates this alert for the whole region, and draws the same part as that one's file, or only points
+/// that are far from here. Its outline, which has `drawn` of `all` nodes, then says no more than that file's did.
+pub fn follows_everywhere(record: &Record, drawn: Option<&Nodes>, all: usize, standing: &Standing) -> bool {
+    let is_followed = |(source, drawn): (Source, &Nodes)| {
         let is_referred = |id| id == source.name || source.ancestors().contains(&id);
+        let is_same_part = source.shapes == record.shapes && drawn.len() < all;
         record.references.iter().any(|name| is_referred(short(name).id))
             && source.shapes.is_some()
-            && (has_only_points || source.shapes == record.shapes)
+            && (is_same_part || record.has_only_points && drawn.is_empty())
     };
-    let everywhere =
-        in_force.iter().filter(|it| it.alert.nodes.is_empty() && it.alert.is_test == record.is_test);
-    let is_part = |areas: Vec<_>| union(&areas).is_some_and(|it| it.len() < region.warnable().count());
     !record.is_cancellation
-        && everywhere.filter_map(Standing::source).any(is_followed)
-        && parts::locate(region, &message.infos, false).map_or(true, is_part)
+        && standing.alert.nodes.is_empty()
+        && standing.alert.is_test == record.is_test
+        && standing.source().zip(drawn).is_some_and(is_followed)
 }
 
 /// Nothing here says where a zone lies, so a cancellation that leaves one out can't be applied to the others alone.
-pub fn ensure_no_zone_is_left(record: &Record, history: &History, steps: &Steps) -> Result<(), Problem> {
-    let message = record.message();
+pub fn leaves_a_zone(record: &Record, history: &History, standing: &Standing) -> bool {
+    let (message, is_undrawn) = (record.message(), record.is_cancellation && record.nodes.is_none());
     let incident = history.incident(&message);
-    let has_more = |standing: &&Standing| {
-        standing.file().and_then(|name| incident.member(name)).is_some_and(|warning| {
-            let differs = warning.places.is_some() && warning.places != record.places;
-            history.record_of(warning).map_or(differs, |it| !it.codes.is_subset(&record.codes))
-        })
+    let warning = standing.file().and_then(|name| incident.member(name));
+    let Some((Zones { codes, names }, warning)) = record.zones.as_ref().filter(|_| is_undrawn).zip(warning)
+    else {
+        return false;
     };
-    let is_by_zones = record.is_cancellation && record.nodes.is_none() && !record.codes.is_empty();
-    match steps.cancels.iter().filter(|_| is_by_zones).find(has_more) {
+    match history.record_of(warning).and_then(|it| it.zones.as_ref()) {
+        Some(warned) if !codes.is_empty() && !warned.codes.is_empty() => !warned.codes.is_subset(codes),
+        // Names are free text, so only a part of the same ones shows anything.
+        Some(warned) => !names.is_empty() && names.is_subset(&warned.names) && *names != warned.names,
+        None => !codes.is_empty() && warning.places.is_some() && warning.places != record.places,
+    }
+}
+
+pub fn ensure_no_zone_is_left(record: &Record, history: &History, steps: &Steps) -> Result<(), Problem> {
+    match steps.cancels.iter().find(|it| leaves_a_zone(record, history, it)) {
         Some(Standing { alert: Alert { thread, .. }, .. }) => Err(Problem::invalid(format_args!(
             "it names other zones than alert {thread} has, and draws none, so that alert stays; to cancel it in all of them, apply the file to the whole region"
         ))),
@@ -54,30 +50,35 @@ pub fn ensure_no_zone_is_left(record: &Record, history: &History, steps: &Steps)
     }
 }
 
-/// An alerter's cancellation is a later word than any file that had been sent by then.
-pub fn ensure_not_cancelled_since(
+/// An alerter's cancellation is a later word than any update that had been sent by then. This gives the number of each
+/// such alert, with its nodes.
+pub fn cancelled_since(
     now_s: i64,
     record: &Record,
-    steps: &Steps,
-    mut alerts: impl Iterator<Item = KnownAlert>,
-) -> Result<(), Problem> {
-    let warns_again = |cancellation: &KnownAlert| {
-        let (signed, issued_s) = (&cancellation.signed, i64::from(cancellation.signed.issued_s));
-        let ends_it = |it: &harbor_alert::Ending| {
-            record.references.iter().any(|name| short(name).id == it.name.id)
-                && steps.issues[..steps.own_issues].iter().any(|issue| {
-                    issue.replaced.is_none() && issue.part.nodes.iter().any(|&node| it.area.contains(node))
-                })
-        };
-        signed.alert().warning.is_none()
-            && record.name.sent_s.is_some_and(|sent_s| sent_s < issued_s && issued_s <= now_s + CLOCK_SLACK_S)
-            && signed
-                .dossier()
-                .is_some_and(|it| it.is_test == record.is_test && it.endings.iter().any(ends_it))
+    all: &Nodes,
+    alerts: impl Iterator<Item = KnownAlert>,
+) -> Vec<(u32, Nodes)> {
+    let ended = |KnownAlert { signed, number, .. }| {
+        let issued_s = i64::from(signed.issued_s);
+        let is_later = record.name.sent_s? < issued_s && issued_s <= now_s + CLOCK_SLACK_S;
+        let dossier = signed.dossier().filter(|it| it.is_test == record.is_test)?;
+        let is_referred = |it: &&Ending| record.references.iter().any(|name| short(name).id == it.name.id);
+        let nodes = dossier.endings.iter().filter(is_referred).flat_map(|it| it.area.among(all));
+        (is_later && signed.alert().warning.is_none()).then(|| (number, nodes.collect()))
     };
-    match alerts.find(warns_again) {
+    alerts.filter_map(ended).collect()
+}
+
+/// The file's words must not take the place of an alerter's own.
+pub fn ensure_as_filed(record: &Record, mut alerts: impl Iterator<Item = KnownAlert>) -> Result<(), Problem> {
+    let is_by_hand = |it: &KnownAlert| {
+        it.signed.alert().extras.source.is_some_and(|source| {
+            source.file() == Some(short(&record.name)) && source.dossier().is_some_and(|it| it.is_by_hand)
+        })
+    };
+    match alerts.find(is_by_hand) {
         Some(KnownAlert { number, .. }) => Err(Problem::invalid(format_args!(
-            "it updates alert {number}, which an alerter cancelled after this file was sent; to warn again, issue a new alert"
+            "its alert {number} has been changed by hand since; to warn the whole region, update that alert or issue a new one"
         ))),
         None => Ok(()),
     }

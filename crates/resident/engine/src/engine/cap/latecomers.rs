@@ -7,7 +7,7 @@ use harbor_alert::Message;
 
 use super::history::{History, Record};
 use super::steps::{Standing, Steps};
-use super::{Engine, memos, sources};
+use super::{Engine, intent, memos, sources};
 use crate::api::{Cause, Problem};
 
 impl Engine {
@@ -68,7 +68,11 @@ fn steps_for(
     let counts = |it: &Record| !has_seen(it, standing) || is_as_filed && (it.was_idle || it.is_cancellation);
     let (own, mut others): (Vec<_>, Vec<_>) =
         all.read_of(&incident).into_iter().partition(|(_, it)| it.name == name);
-    others.retain(|(it, _)| counts(it));
+    let is_in_doubt = |it: &Record| {
+        intent::follows_everywhere(it, it.nodes.as_ref(), standing.nodes.len(), standing)
+            || intent::leaves_a_zone(it, &all, standing)
+    };
+    others.retain(|(it, _)| counts(it) && !is_in_doubt(it));
     let latest = others.iter().max_by_key(|(_, it)| it.name.sent_s)?.0.clone();
     let counted = own.into_iter().chain(others).map(|(it, _)| it.clone()).collect();
     let told = Vec::from_iter(told.iter().filter(|it| is_as_filed || it.name == name).cloned());

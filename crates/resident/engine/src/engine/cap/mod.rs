@@ -20,7 +20,7 @@ use harbor_cap::Message;
 use harbor_client::{AlertStanding, Client, KnownAlert, Term};
 
 use self::cover::Cover;
-use self::history::{History, Record, digest, short};
+use self::history::{History, Record, Zones, digest, short};
 use self::parts::Part;
 use self::steps::{Issue, Standing, Steps};
 use self::times::{Times, narrow};
@@ -159,19 +159,25 @@ impl Engine {
         let (mut read, in_force) = (memos::load(&self.store, now_s, &alerts)?, self.standing_among(&alerts)?);
         let (mut record, told) = (record_of(now_s, &message), self.told_messages()?);
         self.ensure_within_reach(&record)?;
-        let is_told_everywhere = everywhere;
-        let everywhere =
-            everywhere || intent::follows_one_for_everywhere(region, &message, &record, &in_force);
+        let all = Nodes::from_iter(region.warnable());
+        let told = [self.earlier_releases_messages(region), told].concat();
+        let issued_areas =
+            told.iter().filter(|it| it.name == short(&record.name)).map(|it| it.nodes.as_ref());
+        let is_widened = everywhere
+            && issued_areas.map(|it| it.map_or(all.len(), Nodes::len)).max().is_some_and(|it| it < all.len());
+        // A plan with no origin can place no outline.
+        let drawn = parts::locate(region, &message.infos, false).map_or(Some(Nodes::new()), |it| union(&it));
+        let everywhere = everywhere
+            || in_force.iter().any(|it| intent::follows_everywhere(&record, drawn.as_ref(), all.len(), it));
         record.seen = Some(in_force.iter().filter_map(Standing::mark).collect());
         let memo = take_record(&mut read, &message);
         let lacks_outline = memo.as_ref().is_none_or(|it| it.is_recalled);
         let before = self.earlier_reading(memo.unwrap_or_default(), &record);
         record.threads = before.threads.clone();
         let issued = self.outcome_of(&before, &record, &alerts)?;
-        let is_widened = is_told_everywhere
-            && before.nodes.as_ref().is_some_and(|nodes| nodes.len() < region.warnable().count())
-            && (before.threads.is_empty()
-                || issued.as_ref().is_some_and(|it| it.state != AlertState::Cancelled));
+        if is_widened && !message.is_cancellation {
+            intent::ensure_as_filed(&record, self.revisable())?;
+        }
         let has_more = message.is_cancellation || record.early_blocks < before.early_blocks || is_widened;
         if issued.is_some() && !has_more {
             // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
@@ -189,8 +195,19 @@ impl Engine {
         }
         let areas = locate(region, everywhere, &mut message, &mut record)?;
         read.push(record.clone());
-        let history = History::new(read, &[self.earlier_releases_messages(region), told].concat());
-        let parts = word(times, region, &mut message, &areas, &mut record, &history)?;
+        let history = History::new(read, &told);
+        let mut cancelled = intent::cancelled_since(now_s, &record, &all, self.revisable());
+        cancelled.retain(|(_, nodes)| {
+            !record.is_cancellation && !nodes.is_disjoint(record.nodes.as_ref().unwrap_or(&all))
+        });
+        let open = cancelled.iter().fold(all.clone(), |open, (_, nodes)| &open - nodes);
+        let parts = word(times, [&all, &open], &mut message, &areas, &mut record, &history)?;
+        let mut cautions = Vec::from_iter(cancelled.iter().map(|(number, _)| {
+            format!("an alerter cancelled alert {number} after this file was sent, so its area is left out; to warn that again, issue a new alert")
+        }));
+        if parts.is_empty() && issued.is_none() && !cautions.is_empty() {
+            return Err(Problem::invalid(cautions.remove(0)));
+        }
         let steps = Steps::new(passed_s, &record, parts, &history, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
@@ -206,11 +223,10 @@ impl Engine {
         }
         if issued.is_none() {
             intent::ensure_not_overtaken(now_s, &record, &history, &alerts)?;
-            intent::ensure_not_cancelled_since(now_s, &record, &steps, self.revisable())?;
         }
         intent::ensure_no_zone_is_left(&record, &history, &steps)?;
         self.ensure_all_can_be_issued(&steps, in_force.iter().filter(|it| it.alert.is_own).count())?;
-        let mut cautions = remarks::cautions(times, &message, &record, &steps);
+        cautions.extend(remarks::cautions(times, &message, &record, &steps));
         cautions.extend(remarks::what_is_lacking(&record, &history, &steps));
         let source = sources::of(&record, &history, &self.published_messages()?);
         Ok(Reading { record, issued: None, steps, times, unsure_s, source, cautions })
@@ -393,10 +409,10 @@ fn locate(
     Ok(areas)
 }
 
-/// What the message says to the nodes at which no other has replaced it. It notes those that it has no words for.
+/// What the message says to the `open` nodes at which no other has replaced it. It notes those that it has no words for.
 fn word(
     times: Times,
-    region: &Region,
+    [all, open]: [&Nodes; 2],
     message: &mut Message,
     areas: &[Option<Nodes>],
     record: &mut Record,
@@ -406,18 +422,21 @@ fn word(
     let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
     parts::ensure_effective(times.now_s, warnings)?;
     let warnings = if parts::has_expired(times.now_s, warnings) { &[] } else { warnings };
-    let (short, all) = (record.message(), Nodes::from_iter(region.warnable()));
-    let unreplaced = history.remains(&history.incident(&short), &short, all.clone());
+    let short = record.message();
+    let unreplaced = history.remains(&history.incident(&short), &short, open.clone());
     let parts = parts::divide(times, warnings, areas, unreplaced);
     if let Some(until_s) = parts.iter().map(|it| it.start_s + i64::from(it.lifetime_s)).min() {
-        let area = record.nodes.clone().unwrap_or(all);
+        let area = record.nodes.as_ref().unwrap_or(all).clone();
         let early =
             warnings.iter().zip(areas).filter(|(it, _)| parts::early_minutes(times.now_s, it).is_some());
         let is_waiting =
             |node: &_| early.clone().any(|(_, area)| area.as_ref().is_none_or(|it| it.contains(node)));
         (record.waiting, record.wordless) =
             parts.iter().fold(area, |rest, part| &rest - &part.nodes).into_iter().partition(is_waiting);
-        record.worded_until_s = narrow(until_s);
+        let early_ends = early
+            .filter(|_| !record.waiting.is_empty())
+            .map(|(it, _)| times.now_s + parts::left_s(times.now_s, it));
+        record.worded_until_s = narrow(early_ends.fold(until_s, i64::max));
     }
     Ok(parts)
 }
@@ -431,6 +450,7 @@ fn union(areas: &[Option<Nodes>]) -> Option<Nodes> {
 fn record_of(now_s: i64, message: &Message) -> Record {
     let infos = || message.infos.iter();
     let shapes = infos().flat_map(|info| &info.shapes);
+    let names = infos().flat_map(|info| info.places.iter().filter(|it| !info.codes.contains(it)));
     Record {
         name: message.name.clone(),
         references: message.references.clone(),
@@ -440,7 +460,11 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         places: digest(infos().flat_map(|info| info.places.clone())),
         shapes: digest(shapes.map(|shape| serde_json::to_string(shape).expect("a shape has no map"))),
         texts: digest(infos().flat_map(|info| [&*info.paragraphs, &info.captions].concat())),
-        codes: infos().flat_map(|info| info.codes.clone()).collect(),
+        zones: Some(Zones {
+            codes: infos().flat_map(|info| info.codes.clone()).collect(),
+            names: names.flat_map(|it| it.split(';')).map(|it| it.trim().to_owned()).collect(),
+        }),
+        has_only_points: infos().flat_map(|info| &info.shapes).all(|it| it.is_point()),
         read_s: now_s,
         expires_s: infos()
             .map(|info| info.expires_s)
