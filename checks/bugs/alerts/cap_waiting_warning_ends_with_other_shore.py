@@ -5,7 +5,7 @@ import time
 
 from calls_rig import alerts
 from office import START, at, cap, headlines, placed_info, start_shores, two_shores
-from rig import CONTROL, finish, until
+from rig import CONTROL, finish
 from shores import BOTH, NORTH, SOUTH, issue
 
 two_shores()

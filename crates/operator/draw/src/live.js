@@ -1,6 +1,8 @@
 // Shows what the server draws, and passes the buttons on. All drawing is done in Rust.
 
-const REDRAW_EVERY_MS = Number(document.querySelector("header")?.dataset.redrawMs);
+const REDRAW_EVERY_MS = Number(
+  document.querySelector("header")?.dataset.redrawMs,
+);
 const REQUEST_TIMEOUT_MS = 20_000;
 const FORBIDDEN = 403;
 /** @type {Intl.DateTimeFormatOptions} A page may stay open past midnight, or a change of the clocks. */
@@ -10,6 +12,9 @@ const WHOLE_TIME = { dateStyle: "medium", timeStyle: "long" };
 let lastDrawn;
 /** Where the middle of the map's window is, as shares of the whole map. */
 let middle = { across: 0.5, down: 0.5 };
+/** Marks the node that was last looked for. A rule outlasts the redrawing of that node. */
+const ring = new CSSStyleSheet();
+document.adoptedStyleSheets.push(ring);
 
 /**
  * Uses XMLHttpRequest because it parses the answer itself, so no string here becomes markup.
@@ -22,7 +27,10 @@ function post(path) {
     request.open("POST", path);
     request.timeout = REQUEST_TIMEOUT_MS;
     request.responseType = "document";
-    request.setRequestHeader("Authorization", encodeURIComponent(location.hash.slice(1)));
+    request.setRequestHeader(
+      "Authorization",
+      encodeURIComponent(location.hash.slice(1)),
+    );
     request.addEventListener("loadend", () => resolve(request));
     request.send();
   });
@@ -35,14 +43,19 @@ function post(path) {
  */
 function update(shown, fresh) {
   if (shown.isEqualNode(fresh)) return;
-  if (!(shown instanceof Element && fresh instanceof Element && shown.tagName === fresh.tagName)) {
+  if (!(
+    shown instanceof Element &&
+    fresh instanceof Element &&
+    shown.tagName === fresh.tagName
+  )) {
     shown.parentNode?.replaceChild(fresh, shown);
     return;
   }
   for (const name of shown.getAttributeNames()) {
     if (!fresh.hasAttribute(name)) shown.removeAttribute(name);
   }
-  for (const { name, value } of fresh.attributes) shown.setAttribute(name, value);
+  for (const { name, value } of fresh.attributes)
+    shown.setAttribute(name, value);
   const stale = [...shown.childNodes];
   for (const child of [...fresh.childNodes]) {
     const twin = stale.shift();
@@ -64,14 +77,20 @@ async function redraw() {
       if (shown) update(shown, fresh);
     }
   } else if (state) {
-    const since = lastDrawn ? ` since ${lastDrawn.toLocaleString(undefined, WHOLE_TIME)}` : "";
-    const words = status === FORBIDDEN ? "Open the whole link that harbor printed" : `No answer${since}. Still trying`;
+    const since = lastDrawn
+      ? ` since ${lastDrawn.toLocaleString(undefined, WHOLE_TIME)}`
+      : "";
+    const words =
+      status === FORBIDDEN
+        ? "Open the whole link that harbor printed"
+        : `No answer${since}. Still trying`;
     state.className = "badge bad";
     if (state.textContent !== words) state.textContent = words;
   }
   document.body.classList.toggle("stale", !answer);
   const isOver = document.querySelector("#scene [data-last]") !== null;
-  for (const button of document.querySelectorAll("button")) button.disabled = !answer || isOver;
+  for (const button of document.querySelectorAll("button"))
+    button.disabled = !answer || isOver;
   if (!isOver) setTimeout(redraw, REDRAW_EVERY_MS);
 }
 
@@ -82,7 +101,9 @@ document.addEventListener("click", (event) => {
   event.preventDefault();
   const node = document.getElementById(event.target.hash.slice(1));
   node?.scrollIntoView({ block: "center", inline: "center" });
-  node?.querySelector(".found")?.animate({ visibility: ["visible", "visible"] }, 4000);
+  ring.replaceSync(
+    node ? `#${CSS.escape(node.id)} > .found { visibility: visible }` : "",
+  );
 });
 
 document.addEventListener(

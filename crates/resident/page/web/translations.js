@@ -1906,6 +1906,23 @@ export default {
       "yo te voye l anvan dènye chanjman alèt {thread} la, epi yon ansyen vèsyon pa t kenbe dat fichye ki te fè chanjman an; si se li ki pi resan, chanje alèt la ou menm",
       "它发送于警报 {thread} 上次更改之前，而旧版本未保存那次更改所用文件的日期；如果这是最新的文件，请自行更改该警报",
     ],
+  "it names other zones than alert {thread} has, and draws none, so that alert stays; to cancel it in all of them, apply the file to the whole region":
+    [
+      "nombra otras zonas que la alerta {thread} y no dibuja ninguna, así que esa alerta sigue vigente; para cancelarla en todas, aplique el archivo a toda la región",
+      "li nonmen lòt zòn pase sa alèt {thread} la genyen, epi li pa trase okenn, kidonk alèt sa a rete; pou anile l nan tout, aplike fichye a pou tout rejyon an",
+      "它列出的区域与警报 {thread} 不同，且未画出范围，因此该警报继续有效；如要在所有区域取消，请将文件应用于整个地区",
+    ],
+  "its alert {number} has been changed by hand since; to warn the whole region, update that alert or issue a new one": [
+    "su alerta {number} se cambió a mano después; para avisar a toda la región, actualice esa alerta o emita una nueva",
+    "yo chanje alèt {number} li a alamen depi lè sa a; pou avèti tout rejyon an, mete alèt sa a ajou oswa voye yon nouvo",
+    "它的警报 {number} 此后已被手动更改；如要警告整个地区，请更新该警报或发布新警报",
+  ],
+  "an alerter cancelled alert {number} after this file was sent, so its area is left out; to warn that again, issue a new alert":
+    [
+      "un emisor canceló la alerta {number} después de enviarse este archivo, así que se omite su zona; para avisarla de nuevo, emita una alerta nueva",
+      "yon moun ki bay alèt te anile alèt {number} apre yo te voye fichye sa a, kidonk zòn li an pa ladan; pou avèti l ankò, voye yon nouvo alèt",
+      "此文件发出后，警报 {number} 已被发布者取消，因此不包括其区域；如要再次警告该区域，请发布新警报",
+    ],
   "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}":
     [
       "dejaría {in_force} alertas vigentes, una por cada zona con texto propio, y una aplicación puede tener {MOST_CURRENT}",
