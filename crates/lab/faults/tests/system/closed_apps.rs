@@ -238,3 +238,20 @@ fn a_text_that_is_lost_twice_unnoticed_soon_comes_again() {
     let wait_s = shown_s(&story.play(24 * HOUR_S, &["unshown=0"]), ANN) - HOUR_S;
     assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
 }
+
+#[test]
+#[should_panic(expected = "her receipt never comes")]
+fn known_issue_a_gateway_whose_disk_is_full_gets_its_receipts_by_radio() {
+    let [sound, full] = [false, true].map(|is_full| {
+        let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+        story.at(1, Action::Move { resident: BOB, node: None });
+        story.send(5, [ANN, BOB], 100);
+        let fill = Action::Disk { nodes: vec![NodeId(0)], state: harbor_scenario::DiskState::Full };
+        is_full.then(|| story.at(60, fill));
+        story.go(70, CAI, 0);
+        story.go(300, BOB, 1);
+        story.play(HOUR_S, &[]).history.iter().any(|it| matches!(it.what, What::Delivered { .. }))
+    });
+    assert!(sound, "the control");
+    assert!(full, "her receipt never comes");
+}

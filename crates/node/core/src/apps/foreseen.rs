@@ -58,6 +58,13 @@ fn is_wanted<D>(cx: &Context<D>, foresight: &Foresight) -> bool {
     foresight.messages.iter().rev().any(is_held)
 }
 
+#[derive(Clone, Copy)]
+enum Receipt {
+    Held(Key),
+    /// By its keeper, as this node's disk is full.
+    Shown((Mailbox, BundleId)),
+}
+
 impl Foreseen {
     pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, since: Instant, foresight: Foresight) {
         if foresight.messages.len() > Foresight::MOST_MESSAGES
@@ -96,8 +103,11 @@ impl Foreseen {
 
     /// Looks at the receipts that have come since the last turn.
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>, sessions: &mut Sessions) {
-        for key in std::mem::take(&mut cx.custody.watched.receipts) {
-            for covered @ (sender, id, attached) in self.covered_by(cx, key) {
+        let held = std::mem::take(&mut cx.custody.watched.receipts).into_iter().map(Receipt::Held);
+        for receipt in
+            held.chain(std::mem::take(&mut cx.changes.shown_receipts).into_iter().map(Receipt::Shown))
+        {
+            for covered @ (sender, id, attached) in self.covered_by(cx, receipt) {
                 // An app that is attached speaks for itself, unless it has come since and not claimed the message.
                 let session = cx.directory.get(sender).and_then(|known| sessions.get_mut(known.app?));
                 let is_claimed = session.is_some_and(|it| {
@@ -113,20 +123,33 @@ impl Foreseen {
         }
     }
 
-    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, key: Key) -> BTreeSet<Covered> {
+    fn covered_by<D: Disk>(&self, cx: &mut Context<D>, receipt: Receipt) -> BTreeSet<Covered> {
         let (mut covered, mut print) = (BTreeSet::new(), None);
-        let Some(Entry { to, fingerprint, .. }) = cx.custody.index.get(key) else { return covered };
+        let (to, fingerprint) = match receipt {
+            Receipt::Held(key) if let Some(Entry { to, fingerprint, .. }) = cx.custody.index.get(key) => {
+                (to, fingerprint)
+            }
+            Receipt::Held(_) => return covered,
+            Receipt::Shown((to, id)) => (to, Fingerprint::of(id)),
+        };
         let [first, last] = [u8::MIN, u8::MAX].map(|fill| {
             Sender(std::array::from_fn(|place| *to.hint.to_le_bytes().get(place).unwrap_or(&fill)))
         });
-        if self.of(first, last).next().is_none() && !cx.directory.is_attended(to) {
+        if matches!(receipt, Receipt::Held(_))
+            && self.of(first, last).next().is_none()
+            && !cx.directory.is_attended(to)
+        {
             cx.changes.unread_receipts.push(to);
         }
         for (sender, (foresight, attached)) in self.of(first, last) {
             for (foreseen, places) in &foresight.receipts {
                 if foreseen.0.starts_with(&fingerprint.0.to_be_bytes()) {
-                    print = print
-                        .or_else(|| Some(ReceiptPrint::of(cx.custody.read(key).ok()?.bundle.envelope.id())));
+                    print = print.or_else(|| match receipt {
+                        Receipt::Held(key) => {
+                            Some(ReceiptPrint::of(cx.custody.read(key).ok()?.bundle.envelope.id()))
+                        }
+                        Receipt::Shown((_, id)) => Some(ReceiptPrint::of(id)),
+                    });
                     let messages = foresight.messages.get(places.start.into()..places.end.into());
                     let messages = messages.filter(|_| print == Some(*foreseen)).unwrap_or_default();
                     covered.extend(messages.iter().map(|&id| (sender, id, *attached)));

@@ -1,6 +1,6 @@
 //! Receipts for the senders at a node whose disk is full.
 //!
-//! Such a node takes no mail, so their keepers hold it. But only those receipts let their apps release what fills the disk.
+//! Such a node takes no mail, so their keepers hold it. But only those receipts release what fills the disk.
 //! So the node asks to be shown them. The keepers keep them, and deliver them as usual once it has recovered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +41,9 @@ impl Receipts {
                 Letter::Wanted(mailboxes) => show(cx, from, &mailboxes),
                 Letter::Shown(mut receipts) => {
                     receipts.retain(|it| it.envelope.kind == Kind::Receipt && it.envelope.is_within_limits());
+                    cx.changes
+                        .shown_receipts
+                        .extend(receipts.iter().map(|it| (it.envelope.to, it.envelope.id())));
                     receipts.into_iter().for_each(|receipt| _ = cx.show_unstored(receipt));
                 }
             }
@@ -53,10 +56,11 @@ impl Receipts {
 }
 
 fn ask<D: Disk>(cx: &mut Context<D>) {
-    let mailbox =
-        |sender| cx.directory.get(sender).filter(|it| it.app.is_some()).map(|it| sender.mailbox(it.home));
+    let mailbox = |sender| cx.directory.get(sender).map(|it| sender.mailbox(it.home));
     let mut mailboxes = Vec::from_iter(cx.custody.senders().filter_map(mailbox));
     take_turns(cx, &mut mailboxes);
+    // One who is away may have foreseen no receipt.
+    mailboxes.sort_by_key(|&it| !cx.directory.is_attended(it));
     let mut wanted = BTreeMap::<NodeId, BTreeSet<_>>::new();
     for mailbox in mailboxes.into_iter().filter(|it| !it.home.is_abroad()).take(MOST_MAILBOXES) {
         let keepers = [&mailbox.home].into_iter().chain(cx.routes.graph().plan().heirs(mailbox.home));

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Mailbox};
+use harbor_bundle::{Bundle, BundleId, Instant, Mailbox};
 use harbor_region::NodeId;
 use harbor_routing::Router;
 use harbor_store::{Disk, Key};
@@ -41,6 +41,8 @@ pub struct Changes {
     pub letters: Vec<Letter>,
     /// Bundles that have found no room in this turn, and whose recipients may be attached.
     pub unstored: Vec<Bundle>,
+    /// The receipts that keepers have shown to this node, whose disk is full.
+    pub shown_receipts: Vec<(Mailbox, BundleId)>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
     /// The mailboxes of receipts whose apps are closed, and have foreseen none here.

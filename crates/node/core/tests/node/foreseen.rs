@@ -77,3 +77,21 @@ fn a_home_is_not_told_which_texts_its_resident_wrote_on_a_visit() {
     assert_eq!(rig.tally(1, "released_by_receipt"), 60);
     assert!(rig.link_bytes < 60 * 24, "{} B", rig.link_bytes);
 }
+
+#[test]
+fn a_gateway_whose_disk_is_full_gets_the_foreseen_receipt_of_a_sender_who_has_left() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    let (photo, receipt) = (rig.post(ana, ben, Kind::Bulk), rig.seal(ben, ana, Kind::Receipt, 17));
+    let (messages, receipts) = (vec![photo.id()], vec![(ReceiptPrint::of(receipt.id()), 0..1)]);
+    rig.say(ana, ToNode::Foresee(Foresight { to: photo.to, messages, receipts }));
+    rig.run_s(1);
+    rig.detach(ana);
+    rig.node(0).disk_mut().set_capacity(Some(0));
+    rig.resident(0);
+    rig.run_s(30);
+    assert!(rig.status(0).store.failing);
+    rig.submit(ben, &receipt, None, false);
+    rig.run_s(120);
+    assert_eq!(rig.tally(0, "released_by_receipt"), 1);
+}
