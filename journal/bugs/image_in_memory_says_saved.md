@@ -15,3 +15,10 @@
 **Cost.** None is known.
 
 **What is left.** A layer that the node can't see still counts as a disk: a virtual machine's disk that its host keeps in memory, or a file outside a container.
+
+## Why no program can see such a layer
+
+Take two hosts that run the same virtual machine from the same image. One keeps the image on a disk behind a write cache with a battery, and the other in memory. A guest learns of its disk only from the answers to its requests, and their timing. Both hosts give the same answers, and either may answer a flush in microseconds or be slow for other reasons.
+So until the host loses power, a node does the same on both. If it says "Saved" on the first, it does on the second. Refusing every virtual or quick disk would end "Saved" on sound machines too. A file outside a container is the same case, where the container is shown neither its path nor its file system.
+
+After the reboot the node is one whose disk was wiped, so a mirror on another machine hands its mail back. `known_issue_a_lone_node_says_saved_only_on_a_disk_that_outlasts_a_reboot` has the case with no mirror, on a simulated disk.

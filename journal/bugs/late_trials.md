@@ -79,3 +79,6 @@ It fails on anything but lateness, a pass too.
 
 **Seed 56000977** is of this family. A text is shown, and its sender never has the receipt. It fails at d132dea5 too, passes at 85cb530, and passes without its eight calls, on channels with 1% duty. We traced it no further, and tried no fix.
 `known_issue_calls_that_nobody_takes_hold_no_receipt_up_until_it_expires` plays it.
+
+**The megabyte's windows, traced.** In one window of seed 2049995 the link is busy for most of its 15 s, with mail both ways. One end writes for 12.8 s, after 2.2 s of dialling and greeting. About 8 KB of that are pieces of mail, each with 188 B of wrapping to its 1,024. Custody marks take over 2 KB, at 168 B each, and the news of a fresh session about 1.5 KB. What is under way when the window closes is sent again.
+So that mail waits for a full link, and not beside an idle one. Trial 99001985 has a link of the same kind, and was not traced. Merging the marks that queue behind an end's own pieces might gain a seventh. It was not built.

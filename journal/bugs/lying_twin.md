@@ -28,3 +28,5 @@ Every gateway would keep up to a quarter of its store of its residents' read mai
 
 No node can do better with today's envelope. Take a second world in which the owner never existed, and the text is for the liar, who is then honest. Up to the moment when the owner comes, every surviving node has seen the same in both, but for ciphertext.
 So a node that keeps the text in the first world keeps delivered mail in the second. Doing so only for some days after a wipe would help only owners who are back by then. A cure needs an envelope that says more of its recipient than 16 bits, in every message's bytes on the air.
+
+Two more cures were weighed later, and not built. A home could set aside what is taken only until its origin's release comes. But the liar can push that out just the same, and no release crosses the air. The origin could keep a copy at its own mirror until the receipt comes. That should pass the test, as Bob attaches before the mirror sends it. But if he comes a minute later, the liar takes that copy too.

@@ -249,3 +249,29 @@ fn a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
     assert!(photo, "the control");
     assert!(video, "the saved video is lost");
 }
+
+#[test]
+#[should_panic(expected = "saved texts are lost")]
+fn known_issue_mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled() {
+    let [with_room, filled] = [0, 60].map(|senders| {
+        lost(Rig::line(&[64, 1]), 1, |rig| {
+            for _ in 0..senders {
+                let (cai, dan) = (rig.resident(1), rig.resident(1));
+                rig.detach(dan);
+                (0..2).for_each(|_| _ = rig.send(cai, dan, Class::Normal, 8000));
+            }
+            rig.run_s(10);
+            rig.wipe(0);
+        })
+    });
+    assert_eq!(with_room, 0, "the control");
+    assert_eq!(filled, 0, "saved texts are lost");
+}
+
+/// To its guest, a virtual machine's disk in memory syncs like any other, and is empty after its host's reboot.
+#[test]
+#[should_panic(expected = "saved texts are lost")]
+fn known_issue_a_lone_node_says_saved_only_on_a_disk_that_outlasts_a_reboot() {
+    assert_eq!(lost(Rig::line(&[64]), 1, |rig| rig.restart(0)), 0, "the control");
+    assert_eq!(lost(Rig::line(&[64]), 1, |rig| rig.wipe(0)), 0, "saved texts are lost");
+}

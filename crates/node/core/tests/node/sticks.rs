@@ -88,3 +88,19 @@ fn an_import_at_a_hung_disk_says_so() {
     let answer = ask(&mut rig, 1, Request::Here(Input::Import(file)));
     assert_eq!(answer, Output::Imported { kept: 0, left: vec![0], is_failing: true });
 }
+
+#[test]
+#[should_panic(expected = "it is still listed")]
+fn known_issue_an_emergency_that_a_stick_has_delivered_is_not_listed_as_stuck() {
+    let mut rig = Rig::new(region(&[16, 16], &[(0, 1, FIBER)]));
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    rig.cut(0);
+    rig.run_s(60);
+    let sent = rig.post(ana, ben, Kind::Emergency);
+    rig.run_s(60);
+    carry(&mut rig, 0, 1);
+    assert_eq!(rig.apps[ben].copies_of(&sent), 1);
+    rig.run_s(600);
+    let now = rig.now;
+    assert_eq!(rig.node(0).stuck_emergency(now), None, "it is still listed");
+}
