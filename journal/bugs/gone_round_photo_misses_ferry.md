@@ -8,6 +8,6 @@
 
 **Fix.** One file gives way for each refusal, and only after a minute, while the way round is open and nothing for that county has come back.
 
-**Test.** `photos_that_have_come_back_to_a_full_pier_take_the_first_ferry` in `harbor-faults`, which failed without the fix.
+**Tests.** The script, and `photos_that_have_come_back_to_a_full_pier_take_the_first_ferry` in `harbor-faults`, both of which failed without the fix.
 
 **What failed.** Sparing only the files that had come back: two of eight still missed the ferry, as the neighbour died with them.

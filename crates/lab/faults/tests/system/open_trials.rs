@@ -15,3 +15,10 @@ fn known_issue_trial_214004122_settles_soon_after_its_backlog() {
     let settled = pass_of("214004122").settled;
     assert!(settled.as_secs() < 8 * 3600, "only late: all settled after {settled:?}");
 }
+
+/// Its reader has come to the other part of her own county. The cause is not traced.
+#[test]
+#[should_panic(expected = "was never shown")]
+fn known_issue_mail_follows_a_resident_to_the_other_part_of_her_county_after_many_faults() {
+    play_open("301582");
+}
