@@ -1,8 +1,6 @@
 // Shows what the server draws, and passes the buttons on. All drawing is done in Rust.
 
-const REDRAW_EVERY_MS = Number(
-  document.querySelector("header")?.dataset.redrawMs,
-);
+const REDRAW_EVERY_MS = Number(document.querySelector("header")?.dataset.redrawMs);
 const REQUEST_TIMEOUT_MS = 20_000;
 const FORBIDDEN = 403;
 /** @type {Intl.DateTimeFormatOptions} A page may stay open past midnight, or a change of the clocks. */
@@ -27,10 +25,7 @@ function post(path) {
     request.open("POST", path);
     request.timeout = REQUEST_TIMEOUT_MS;
     request.responseType = "document";
-    request.setRequestHeader(
-      "Authorization",
-      encodeURIComponent(location.hash.slice(1)),
-    );
+    request.setRequestHeader("Authorization", encodeURIComponent(location.hash.slice(1)));
     request.addEventListener("loadend", () => resolve(request));
     request.send();
   });
@@ -43,19 +38,14 @@ function post(path) {
  */
 function update(shown, fresh) {
   if (shown.isEqualNode(fresh)) return;
-  if (!(
-    shown instanceof Element &&
-    fresh instanceof Element &&
-    shown.tagName === fresh.tagName
-  )) {
+  if (!(shown instanceof Element && fresh instanceof Element && shown.tagName === fresh.tagName)) {
     shown.parentNode?.replaceChild(fresh, shown);
     return;
   }
   for (const name of shown.getAttributeNames()) {
     if (!fresh.hasAttribute(name)) shown.removeAttribute(name);
   }
-  for (const { name, value } of fresh.attributes)
-    shown.setAttribute(name, value);
+  for (const { name, value } of fresh.attributes) shown.setAttribute(name, value);
   const stale = [...shown.childNodes];
   for (const child of [...fresh.childNodes]) {
     const twin = stale.shift();
@@ -77,20 +67,14 @@ async function redraw() {
       if (shown) update(shown, fresh);
     }
   } else if (state) {
-    const since = lastDrawn
-      ? ` since ${lastDrawn.toLocaleString(undefined, WHOLE_TIME)}`
-      : "";
-    const words =
-      status === FORBIDDEN
-        ? "Open the whole link that harbor printed"
-        : `No answer${since}. Still trying`;
+    const since = lastDrawn ? ` since ${lastDrawn.toLocaleString(undefined, WHOLE_TIME)}` : "";
+    const words = status === FORBIDDEN ? "Open the whole link that harbor printed" : `No answer${since}. Still trying`;
     state.className = "badge bad";
     if (state.textContent !== words) state.textContent = words;
   }
   document.body.classList.toggle("stale", !answer);
   const isOver = document.querySelector("#scene [data-last]") !== null;
-  for (const button of document.querySelectorAll("button"))
-    button.disabled = !answer || isOver;
+  for (const button of document.querySelectorAll("button")) button.disabled = !answer || isOver;
   if (!isOver) setTimeout(redraw, REDRAW_EVERY_MS);
 }
 
@@ -101,9 +85,7 @@ document.addEventListener("click", (event) => {
   event.preventDefault();
   const node = document.getElementById(event.target.hash.slice(1));
   node?.scrollIntoView({ block: "center", inline: "center" });
-  ring.replaceSync(
-    node ? `#${CSS.escape(node.id)} > .found { visibility: visible }` : "",
-  );
+  ring.replaceSync(node ? `#${CSS.escape(node.id)} > .found { visibility: visible }` : "");
 });
 
 document.addEventListener(
