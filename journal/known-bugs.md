@@ -21,12 +21,12 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | --- | --- | --- | --- |
 | `a_message_that_could_arrive_is_shown` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 103001097, which has passed since c398ad02. |
 | `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
-| `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. |
+| `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a gateway's only link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. A second reader, which is a model, failed to refute [the proof](bugs/saved_on_one_disk_after_250_ms.md). |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
 | `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
 | `mirror_copy_gone_past_4_mib` | Fixed | `a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | [Its own file](bugs/mirror_copy_gone_past_4_mib.md) has the cause. |
 | `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
-| `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. The proof that any cure would cost forward secrecy has not been refuted. |
+| `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. A second reader, which is a model, failed to refute [the proof](bugs/sender_left_recipient_restored.md). |
 | `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
 | `store_in_memory_says_saved` | Fixed | `image_in_memory_says_saved` | [Its own file](bugs/image_in_memory_says_saved.md) has the cause. |
@@ -38,8 +38,8 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 104001930, which had [this cause](bugs/gap_behind_replaced_check_in.md). |
-| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. |
-| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. |
+| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
 | `reopened_gap_missing_at_once` | Fixed | `a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | [Its own file](bugs/reopened_gap_missing_at_once.md) has the cause. |
 | `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
 | `false_gap_for_replaced_check_in` | Fixed | `replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | [Its own file](bugs/false_gap_for_replaced_check_in.md) has the cause. |
@@ -49,9 +49,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `untraced_gaps_after_restores` | Not reproduced | `a_restored_sender_leaves_no_gap_once_all_that_she_sent_has_come` | Two gaps had stayed in one random story on an older build. None did in 2,000 seeded stories of a restored sender. |
 | `expired_or_missing_early_by_two_clocks` | Open | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
 | `text_after_block_is_folded` | Open | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
-| `closed_call_returns_as_open` | Fixed | `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` |  |
+| `closed_call_returns_as_open` | Fixed | `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | Gateways keep a closed call's marks until they need the room. |
 | `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
-| `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. The app states that doubt, and the proof that it can't know has not been refuted. |
+| `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
 | `resubmitted_emergency_unlisted` | Fixed | `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | [Its own file](bugs/resubmitted_emergency_unlisted.md) has the cause. |
 | `evacuees_emergency_unlisted` | Fixed | `an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | [Its own file](bugs/evacuees_emergency_unlisted.md) has the cause. |
 | `stick_copy_raises_stuck_warning` | Fixed where IP reaches the node | `carried_emergency_stays_stuck` | A node with no links can't know that a stick has delivered its copy, and still warns. |
@@ -71,7 +71,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `gossip_widens_once_a_flood_of_keys_is_forgotten` | Fixed | `gossip_widens_once_a_flood_of_keys_is_forgotten` | [Its own file](bugs/uncovered_evacuees.md) has the cause. |
 | `short_junk_delays_new_keys` | Open | `known_issue_short_junk_from_new_keys_holds_up_no_newcomers_emergency` | A flood of short junk emergencies delays real ones from new keys at the same gateway. It took 43 s behind 599. A node would see the same bytes from as many real newcomers. |
 | `removed_member_returns` | Open | `known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile` | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. No fix was tried, as an honest addition that crosses the removal looks the same. |
-| `blocked_member_probes_blocker` | Open | `known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change` | A blocked member with a changed app can learn whether his blocker took his change to a group. No fix was tried. |
+| `blocked_member_probes_blocker` | Open | `known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change` | A blocked member with a changed app can learn whether his blocker took his change to a group. A second reader, which is a model, failed to refute [the proof](bugs/blocked_member_probes_blocker.md). |
 | `blocked_senders_emergency_shown` | Open | `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away` | An emergency that was written during a block, and first arrives after it, is shown with a label. |
 | `no_forward_secrecy_for_calls_or_early_texts` | Excepted | | It takes a stolen key, and forward secrecy is promised for neither. |
 | `first_backup_adopts_thiefs_key` | Fixed | `bare_key_adopts_thiefs_key` | [Its own file](bugs/bare_key_adopts_thiefs_key.md) has the cause. |
@@ -87,8 +87,8 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
 | `repair_circles_three_gateways` | Untested | | In one trial with a restore, a file's repair went round three gateways for minutes. |
-| `only_device_steps_back` | Open | `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | An app that is put back unnoticed after a restore steps back as if for another device, and takes no mail until its resident acts. The proof that it can't know has not been refuted. |
-| `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. |
+| `only_device_steps_back` | Open | `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | An app that is put back unnoticed after a restore steps back as if for another device, and takes no mail until its resident acts. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. A second reader, which is a model, failed to refute [the proof](bugs/same_site_empties_both_workers.md). |
 | `chromium_drops_worker_on_full_disk` | Limit | | The browser runs none of the product's code. Its expected failure was not put back. |
 | `a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Open | `known_issue_a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Outside Chromium, **Use it here** can't take over from a suspended tab, which must be closed by hand. |
 | `design_never_ends` | Speed work | | It is the planner's run time at 5,000 nodes. |
@@ -104,7 +104,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
 | `texts_refused_over_share` | No bug | | The sender is told, nothing saved is lost, and the share keeps room for others. |
 | `calls_keep_72_hours` | Fixed | `a_call_has_the_lifetime_that_its_region_sets` | [Its file](bugs/calls_keep_72_hours.md) has the cause. |
-| `plain_kiss_passes_duty` | Open | `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` | A plain KISS modem on a busy channel can pass its legal duty, as its node takes a waiting frame to have left. The proof that the node can't know has not been refuted. |
+| `plain_kiss_passes_duty` | Open | `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` | A plain KISS modem on a busy channel can pass its legal duty, as its node takes a waiting frame to have left. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
 | `slowest_texts_worse_than_before` | Speed work | | Those texts wait for a full channel. |
 | `emergency_slowdown_understated` | Fixed | | The page on performance gives both sets of seeds. |
 | `late_folder_misdescribed` | Fixed | | The page on testing says which trials must pass. |
@@ -116,9 +116,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_trial_with_borders_settles_within_a_day` | Fixed | `two_nodes_of_a_channel_agree_on_the_exit` | [Two nodes disagreed about the exit](bugs/exits_disagree.md). |
 | `a_text_arrives_within_a_calm_day` | Open | `known_issue_a_text_arrives_within_a_calm_day` | A slow link that opens for only 15 s at a time carries a third of its rate, so in one fault trial mail arrives over a day after the last fault. |
 | `a_megabyte_crosses_its_windows_within_a_day` | Open | `known_issue_a_megabyte_crosses_its_windows_within_a_day` | In one fault trial, a megabyte takes 28 hours to cross its links' windows. |
-| `a_trial_settles_only_after_more_than_a_day` | Open | `known_issue_a_trial_settles_only_after_more_than_a_day` | After many restores on a channel of 100 frames an hour, receipts can wait for over a day. |
-| `a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | Open | `known_issue_a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | If a radio-only home loses its disk and no neighbour can tell of its start, it gets its mail back up to 8 hours later. |
-| `a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | Open | `known_issue_a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | If a sender's gateway is off and her app closed while a radio-only home loses its disk, all but one of her texts for each recipient wait two hours. |
+| `a_trial_settles_only_after_more_than_a_day` | Open | `known_issue_a_trial_with_many_restores_settles_in_half_a_day` | After many restores on a channel of 100 frames an hour, receipts can wait for about a day. A fix for scarce channels left it at 21 to 26 hours. |
+| `a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | Fixed | `a_home_that_is_wiped_with_its_relay_soon_has_its_mail_again` | [Its file](bugs/wiped_home_waits_for_probe.md) has the cause. |
+| `a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | Fixed | `a_home_that_is_wiped_while_its_origin_is_off_soon_has_all_its_mail_again` | [Its file](bugs/wiped_home_waits_for_probe.md) has the cause. |
 | `a_ferry_that_lies_long_in_port_for_the_first_time_keeps_its_route` | Open | `known_issue_a_ferry_that_lies_long_in_port_for_the_first_time_keeps_its_route` | A ferry that has lain in port for over a period may sail empty once. |
 | `forged_heartbeats_keep_no_text_on_a_cut_link` | Open | `known_issue_forged_heartbeats_keep_no_text_on_a_cut_link` | Forged keepalives keep texts on a cut link for 30 s. |
 | `idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Open | `known_issue_idle_keys_put_no_more_of_a_flood_ahead_of_a_text` | Idle keys at a gateway enlarge a flood's share of the air, so that a text behind it can wait 10 hours instead of 4. |
@@ -137,9 +137,9 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `gateway_dies_with_its_mirror` | Fixed | `the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place` | [Its file](bugs/gateway_dies_with_its_mirror.md) has the cause. |
 | `wiped_node_sends_no_texts` | No bug | | A node that has lost [its record of airtime](duty-record.md) can't know that more would be legal. |
 | `restarted_relay_loses_shadows` | Fixed | `the_hop_before_sends_on_what_a_relay_held_that_is_wiped_and_soon_back` | [Its own file](bugs/restarted_relay_loses_shadows.md) has the cause. |
-| `text_lost_twice` | Untested | | A text that is lost twice with no sign of a fault waits 2 hours for its next copy, and then 8. |
+| `text_lost_twice` | Fixed | `a_text_that_is_lost_twice_unnoticed_soon_comes_again` | That is where a node's hellos were lost. A loss that nothing at all shows still looks like a closed app. |
 | `restored_elsewhere_cannot_read` | Open | `known_issue_a_restored_app_soon_reads_a_newer_contact_though_no_disk_with_the_roster_is_left` | An app that is restored with no copy of its roster in reach takes 6 hours by radio to read a contact whom its backup lacks. |
 | `text_round_a_dropping_county` | Fixed | `a_text_soon_goes_round_a_county_that_passes_nothing_on` | [Its own file](bugs/text_round_a_dropping_county.md) has the cause. |
-| `crowd_slow_to_leave_dead_hub` | Open | `known_issue_a_crowd_soon_leaves_a_dead_hub` | When 100 people call through a hub that has died, their emergencies take 276 s at the median, against 31 s with no fault. No fix was tried. |
+| `crowd_slow_to_leave_dead_hub` | Open | `known_issue_a_crowd_soon_leaves_a_dead_hub` | When 100 people call through a hub that has died, their emergencies take 276 s at the median, against 31 s with no fault. [Two fixes](bugs/crowd_slow_to_leave_dead_hub.md) failed. |
 | `town_on_one_channel` | Speed work | | The channel is full. |
 | `saved_takes_55_s` | Speed work | | The machines were too small for the burst. |

@@ -1,6 +1,6 @@
 //! Alerts that carry CAP messages: what their rulings mean for this resident, and the dossiers of this app's own.
 
-use harbor_alert::{Ending, Messages, Nodes, Ruling, Signed, Source, Version, Warning};
+use harbor_alert::{Alert, Ending, Messages, Nodes, Ruling, Signed, Source, Version, Warning};
 use harbor_bundle::Instant;
 
 use super::{AlertStanding, KnownAlert, Note, last_warning, unix};
@@ -68,14 +68,21 @@ impl<S: Storage> Client<S> {
 
     /// Whether it gives this resident the words of a file that an earlier alert gives them.
     pub(super) fn repeats_file(&self, signed: &Signed, earlier: &Signed) -> bool {
+        let (new, old) = (signed.alert(), earlier.alert());
+        let is_same = |(a, b): (&Warning, &Warning)| {
+            (&a.wordings, a.is_test) == (&b.wordings, b.is_test) && self.are_for_one_place(a, b)
+        };
+        let end_s =
+            |it: &Alert| it.warning.as_ref().map(|warning| it.start_s().saturating_add(warning.lifetime_s));
         // A block that takes effect later may have the same words.
-        let file = |it: &Signed| it.alert().extras.source.and_then(|it| Some((it.file()?, it.early_blocks)));
-        let is_same = |(a, b): (Warning, Warning)| {
-            (&a.wordings, a.is_test) == (&b.wordings, b.is_test) && self.are_for_one_place(&a, &b)
+        let is_same_block = |(a, b): (&Source, &Source)| {
+            a.file().is_some()
+                && a.file() == b.file()
+                && (a.early_blocks == b.early_blocks || end_s(&new) == end_s(&old))
         };
         signed.dossier().is_some_and(|it| !it.is_by_hand)
-            && file(signed).is_some_and(|own| Some(own) == file(earlier))
-            && signed.alert().warning.zip(earlier.alert().warning).is_some_and(is_same)
+            && new.extras.source.as_ref().zip(old.extras.source.as_ref()).is_some_and(is_same_block)
+            && new.warning.as_ref().zip(old.warning.as_ref()).is_some_and(is_same)
             && self.is_valid(earlier)
             && self.warns_me(earlier)
     }

@@ -55,14 +55,20 @@ pub fn ensure_no_zone_is_left(record: &Record, history: &History, steps: &Steps)
 pub fn cancelled_since(
     now_s: i64,
     record: &Record,
+    history: &History,
     all: &Nodes,
     alerts: impl Iterator<Item = KnownAlert>,
 ) -> Vec<(u32, Nodes)> {
+    let message = record.message();
+    let incident = history.incident(&message);
     let ended = |KnownAlert { signed, number, .. }| {
         let issued_s = i64::from(signed.issued_s);
         let is_later = record.name.sent_s? < issued_s && issued_s <= now_s + CLOCK_SLACK_S;
         let dossier = signed.dossier().filter(|it| it.is_test == record.is_test)?;
-        let is_referred = |it: &&Ending| record.references.iter().any(|name| short(name).id == it.name.id);
+        // One that a later file has ended tells of that file, and may keep the endings of an earlier change by hand.
+        let sent_s = signed.alert().extras.source?.sent_s;
+        dossier.messages(all).iter().all(|it| it.name.sent_s <= Some(sent_s)).then_some(())?;
+        let is_referred = |it: &&Ending| it.name != message.name && incident.member(it.name).is_some();
         let nodes = dossier.endings.iter().filter(is_referred).flat_map(|it| it.area.among(all));
         (is_later && signed.alert().warning.is_none()).then(|| (number, nodes.collect()))
     };

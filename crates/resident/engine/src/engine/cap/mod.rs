@@ -196,7 +196,7 @@ impl Engine {
         let areas = locate(region, everywhere, &mut message, &mut record)?;
         read.push(record.clone());
         let history = History::new(read, &told);
-        let mut cancelled = intent::cancelled_since(now_s, &record, &all, self.revisable());
+        let mut cancelled = intent::cancelled_since(now_s, &record, &history, &all, self.revisable());
         cancelled.retain(|(_, nodes)| {
             !record.is_cancellation && !nodes.is_disjoint(record.nodes.as_ref().unwrap_or(&all))
         });
@@ -205,12 +205,11 @@ impl Engine {
         let mut cautions = Vec::from_iter(cancelled.iter().map(|(number, _)| {
             format!("an alerter cancelled alert {number} after this file was sent, so its area is left out; to warn that again, issue a new alert")
         }));
-        if parts.is_empty() && issued.is_none() && !cautions.is_empty() {
-            return Err(Problem::invalid(cautions.remove(0)));
-        }
         let steps = Steps::new(passed_s, &record, parts, &history, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
+        } else if steps.is_empty() && !cautions.is_empty() {
+            return Err(Problem::invalid(cautions.remove(0)));
         } else if steps.is_empty() {
             // The files that it replaces may be opened after it.
             if !record.references.is_empty() {
@@ -450,7 +449,8 @@ fn union(areas: &[Option<Nodes>]) -> Option<Nodes> {
 fn record_of(now_s: i64, message: &Message) -> Record {
     let infos = || message.infos.iter();
     let shapes = infos().flat_map(|info| &info.shapes);
-    let names = infos().flat_map(|info| info.places.iter().filter(|it| !info.codes.contains(it)));
+    let originals = infos().filter(|it| it.language == message.infos[0].language);
+    let names = originals.flat_map(|info| info.places.iter().filter(|it| !info.codes.contains(it)));
     Record {
         name: message.name.clone(),
         references: message.references.clone(),

@@ -1,6 +1,6 @@
 //! Which threads a message begins, revises and cancels.
 
-use harbor_alert::{Area, Id, Name, Nodes, Sequel, Signed, Source};
+use harbor_alert::{Area, Id, Message, Name, Nodes, Sequel, Signed, Source};
 
 use super::history::{History, Record};
 use super::parts::Part;
@@ -146,7 +146,17 @@ impl Steps {
                     true => Nodes::new(),
                     false => history.remains(&incident, it, left),
                 });
-            let nodes = &nodes | &(&standing.nodes & &record.waiting);
+            let mut nodes = &nodes | &(&standing.nodes & &record.waiting);
+            // A cancellation for another part leaves it where an update's words are still to come.
+            let is_awaited = |it: &&Message| {
+                record.is_cancellation
+                    && it.worded_until_s > 0
+                    && carried.iter().all(|own| own.name.sent_s < it.name.sent_s)
+            };
+            for update in incident.members().filter(is_awaited) {
+                let due = standing.nodes.iter().copied().filter(|&node| update.covers(node));
+                nodes.extend(history.remains(&incident, update, due.collect()));
+            }
             if nodes.is_empty() {
                 self.cancels.push(standing.clone());
                 continue;
