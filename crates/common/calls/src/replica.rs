@@ -220,6 +220,10 @@ impl Replica {
                 let rest = self.call.beyond(&row.part);
                 // A `Whole` that is owed already has the rest, and two of those must not answer each other for ever.
                 if !rest.is_empty() && self.debts.get(&from).is_none_or(|debt| debt.kind != Owed::Whole) {
+                    // Nor must a change that it doesn't believe, whose digest would bring the same answer again.
+                    let repeated =
+                        self.debts.get_mut(&from).filter(|debt| rest.beyond(&debt.part).is_empty());
+                    repeated.into_iter().for_each(|debt| debt.kind = Owed::Rest);
                     self.owe(from, Owed::Rest, &rest);
                 }
             }
