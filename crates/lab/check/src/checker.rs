@@ -181,16 +181,15 @@ impl<'a> Checker<'a> {
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
         let before_restore = entry.sent..=restored.unwrap_or(0);
-        let steps =
-            self.options.clock_steps.iter().filter(|&&(_, who, shift_s)| who == entry.from && shift_s < 0);
+        let steps = self.options.clock_steps.iter();
         let put_back: Micros = steps
-            .clone()
-            .filter(|&&(at, ..)| before_restore.contains(&micros(at)))
+            .filter(|&&(at, who, shift_s)| {
+                who == entry.from && shift_s < 0 && before_restore.contains(&micros(at))
+            })
             .map(|(.., shift_s)| micros(Duration::from_secs(shift_s.unsigned_abs())))
             .sum();
         SenderRules {
             unseen: put_back.min(before_restore.end().saturating_sub(entry.sent)),
-            last_put_back: steps.map(|&(at, ..)| micros(at)).max(),
             running_since: self.ledger.running_since(entry.from),
             stores_fill: self.options.full_stores,
             is_untold: self.options.untold.contains(&entry.from),

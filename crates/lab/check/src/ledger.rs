@@ -51,8 +51,6 @@ pub(crate) struct Entry {
     pub expired: Micros,
     /// Since when it has been labelled so, unless that was taken back.
     pub overdue: Micros,
-    /// The same, also if that label was taken back.
-    pub first_overdue: Micros,
     pub shown: Micros,
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
@@ -113,7 +111,6 @@ impl Entry {
             delivered: NEVER,
             expired: NEVER,
             overdue: NEVER,
-            first_overdue: NEVER,
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,

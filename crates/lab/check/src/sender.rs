@@ -22,8 +22,6 @@ pub(crate) enum Answer {
 pub(crate) struct SenderRules {
     /// What a clock that was put back before a restore has hidden of the message's age.
     pub unseen: Micros,
-    /// When the sender's clock was last put back.
-    pub last_put_back: Option<Micros>,
     pub running_since: Micros,
     pub stores_fill: bool,
     pub is_untold: bool,
@@ -84,10 +82,7 @@ impl SenderRules {
             Answer::Refused(_) => (memory.is_given_up, entry.refused) = (true, entry.refused.min(at)),
             Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
-            Answer::Overdue(is_so) => {
-                entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER };
-                entry.first_overdue = entry.first_overdue.min(entry.overdue);
-            }
+            Answer::Overdue(is_so) => entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER },
             Answer::Replaced => entry.replaced = entry.replaced.min(at),
             Answer::Stopped => {
                 (entry.replaced, entry.stopped) = (entry.replaced.min(at), entry.stopped.min(at))
@@ -116,10 +111,7 @@ impl SenderRules {
         // A label is no end. An app that keeps running counts the lifetime by itself.
         let counted =
             self.running_since.max(entry.sent).saturating_add(entry.expiry - entry.sent + REPORT_WITHIN);
-        // One whose clock has since been put back must withdraw the label, and has only that count left.
-        let is_put_back = self.last_put_back.is_some_and(|at| entry.first_overdue <= at);
-        let labelled = if is_put_back { entry.first_overdue } else { entry.overdue };
-        let due_end = if labelled <= due { counted.max(due) } else { due };
+        let due_end = if entry.overdue <= due { counted.max(due) } else { due };
         let is_late = due_end <= ended
             && due_end < outcome.min(entry.forgotten).min(entry.withheld).min(entry.replaced);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);

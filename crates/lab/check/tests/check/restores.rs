@@ -238,18 +238,6 @@ fn overdue_is_a_report_in_time_unless_it_is_taken_back() {
 }
 
 #[test]
-fn a_label_that_a_clock_took_back_leaves_the_app_its_own_count() {
-    let overdue = |is_so| What::Overdue { id: MessageId::Number(5), is_so };
-    let play =
-        |at_s| with_draft().with(240.0, overdue(true)).with(250.0, overdue(false)).with(at_s, expired(5));
-    play(350.0).setting_clock(245, ANA, -900).holds();
-    play(370.0).setting_clock(245, ANA, -900).breaks(Fault::SilentlyDropped);
-    for (at_s, who, shift_s) in [(245, BEN, -900), (245, ANA, 900), (230, ANA, -900)] {
-        play(350.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
-    }
-}
-
-#[test]
 fn a_clock_that_was_put_back_before_a_restore_excuses_only_the_time_that_it_hid() {
     let play = |at_s| with_draft().with(at_s, expired(5));
     play(350.0).setting_clock(160, ANA, -900).holds();
