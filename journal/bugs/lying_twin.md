@@ -30,3 +30,6 @@ No node can do better with today's envelope. Take a second world in which the ow
 So a node that keeps the text in the first world keeps delivered mail in the second. Doing so only for some days after a wipe would help only owners who are back by then. A cure needs an envelope that says more of its recipient than 16 bits, in every message's bytes on the air.
 
 Two more cures were weighed later, and not built. A home could set aside what is taken only until its origin's release comes. But the liar can push that out just the same, and no release crosses the air. The origin could keep a copy at its own mirror until the receipt comes. That should pass the test, as Bob attaches before the mirror sends it. But if he comes a minute later, the liar takes that copy too.
+
+**A second model refuted this as a proof,** since it holds only for today's envelope, and objects to another only for its bytes. Its cure is a hash lock. The envelope carries a 16-byte hash of a secret that comes from the message's key, and "taken" without that secret counts as "not mine". The app keeps the secret until the message expires, so it can prove a duplicate. The hash is fresh for each message, so it names no recipient.
+That needs new forms of the envelope and of "taken", and 16 bytes for each message. It has not been built, so the bug is open.

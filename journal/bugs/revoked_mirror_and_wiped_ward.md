@@ -1,10 +1,10 @@
 # A gateway was wiped while its mirror was being revoked
 
-**Found by** a model that [checked the mirror](../checks/mirror.md). **It is open, and we believe that it is the loss of two disks.**
+**Found by** a model that [checked the mirror](../checks/mirror.md). **It is open, with a cure left to try.**
 
 **How it shows.** A plan revokes a gateway's mirror. The gateway loses its disk before it has that plan, and comes back with it. The only copies are then on the revoked node.
 
-**Why no cure fits the promises.** The manual promises that nodes take nothing but a plan from a revoked one, as a thief may have it. So that disk is lost to the region from then on, just as if it had burnt. The mail survives only if a third disk had it before the wipe.
+**Our argument that no cure fits the promises.** The manual promises that nodes take nothing but a plan from a revoked one, as a thief may have it. So that disk is lost to the region from then on, just as if it had burnt. The mail survives only if a third disk had it before the wipe.
 Until the gateway has the plan, it can have seen the same as in a story with no revocation, since the plan may still be several links away. So it would have to keep every message on three disks at all times, and the same story with two revoked nodes would then lose it. That is a promise for two lost disks, where one is promised.
 
 **Weighed, and not built.**
@@ -13,5 +13,8 @@ Until the gateway has the plan, it can have seen the same as in a story with no 
 | --- | --- |
 | Take handed-back copies from a revoked node | A thief could fill stores with bundles that no sender's share binds, for as long as he liked |
 | A second folder beside each mirror | It doubles every gateway's writes for the sake of a few seconds, and goes with the machine |
+
+**A second model refuted that argument.** A revoked disk is untrusted, and not burnt. A thief could fill stores only with copies that the ward can't check.
+Its cure is that the ward tags each copy with a MAC under a key that comes from its node key, which outlasts the wipe. After a start with an empty store it takes back, from a revoked node too, only rows with its own tag that have not expired, each once and within a mirror's share. That costs 16 bytes a copy by IP, and a narrow session with a revoked key. A thief could replay what the ward once admitted, such as a cancelled text. It has not been built.
 
 **Test.** `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked`. Its control shows that a gateway which has the plan moves its copies in time.
