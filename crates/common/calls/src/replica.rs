@@ -156,8 +156,13 @@ impl Replica {
             plan,
             if is_first { Source::FirstCopy } else { Source::OtherGateway },
         );
-        let row = Row { part: part.written_out(plan, &self.call), extent };
-        self.has_doubts |= row.part.beyond(&self.call) != credible;
+        let mut row = Row { part: part.written_out(plan, &self.call), extent };
+        let is_doubted = row.part.beyond(&self.call) != credible;
+        // Digests differ for as long as the doubt lasts, and each answer would bring the same part again.
+        if is_doubted && self.has_doubts && matches!(extent, Extent::Change(_)) {
+            row.extent = Extent::Rest;
+        }
+        self.has_doubts |= is_doubted;
         self.join_row(from, &row, &credible, is_late)
     }
 
@@ -220,10 +225,6 @@ impl Replica {
                 let rest = self.call.beyond(&row.part);
                 // A `Whole` that is owed already has the rest, and two of those must not answer each other for ever.
                 if !rest.is_empty() && self.debts.get(&from).is_none_or(|debt| debt.kind != Owed::Whole) {
-                    // Nor must a change that it doesn't believe, whose digest would bring the same answer again.
-                    let repeated =
-                        self.debts.get_mut(&from).filter(|debt| rest.beyond(&debt.part).is_empty());
-                    repeated.into_iter().for_each(|debt| debt.kind = Owed::Rest);
                     self.owe(from, Owed::Rest, &rest);
                 }
             }
