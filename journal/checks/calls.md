@@ -52,3 +52,6 @@ Words that another desk takes or closes while their holder is off are not unread
 
 `values.rs` in the engine's `calls` plays replies, cancellations, marks, restores, new lists, power cuts and dropped links on real engines and nodes, and checks after each step that desks with one value show one story.
 Its first 1,400 seeds or so found five faults: a name that was asked for under an old key, a name that a later call had withdrawn, a closer who was left out once she had left, a revoked taker who stayed, and a close that was lost as its call moved.
+The check of names was at first too strict. A caller who goes back to a backup that withholds her name gives it no more, as in seed 101102. So a word that no desk had named by then may have her name or none.
+
+Seeds 200001 to 202000 passed, with faults and without, as did 300001 to 300400 after the later fixes for names and old calls. The test was not run on 0.5.0.

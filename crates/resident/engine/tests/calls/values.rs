@@ -27,7 +27,7 @@ struct Shift {
     callers_backups: BTreeMap<usize, Base64>,
     /// Each with the name that it gave. All words differ, and so do all replies.
     words: BTreeMap<String, Option<String>>,
-    /// Those whose caller has gone back to a backup that keeps her name from the desks, so that she gives it no more.
+    /// Those that no desk had named when their caller went back to a backup that keeps her name from the desks, so that she gives it no more.
     withdrawn: BTreeSet<String>,
     /// Each with the latest word that its author had from that caller, and its author's name.
     replies: BTreeMap<String, (String, &'static str)>,
@@ -98,11 +98,16 @@ impl Shift {
                     Some(backup) => {
                         county.restore(caller, backup);
                         if county.engine(caller).status().me.as_ref().unwrap().shares_name != Some(true) {
-                            let hers = self
-                                .words
-                                .iter()
-                                .filter(|(_, it)| it.as_deref() == Some(county.apps[caller].name));
-                            self.withdrawn.extend(hers.map(|(words, _)| words.clone()));
+                            let name = county.apps[caller].name;
+                            let hers = self.words.iter().filter(|(_, it)| it.as_deref() == Some(name));
+                            for (words, _) in hers {
+                                let has_name = |&who: &usize| {
+                                    county.open(who);
+                                    county.shown(who, words).is_some_and(|it| it.call.unwrap().name.is_some())
+                                };
+                                let is_named = self.dispatchers.iter().any(has_name);
+                                self.withdrawn.extend((!is_named).then(|| words.clone()));
+                            }
                         }
                     }
                     None => _ = self.callers_backups.insert(caller, county.back_up(caller)),
@@ -228,10 +233,13 @@ impl Shift {
     fn check_that_all_have_the_names(&mut self) {
         self.dispatchers.iter().chain(&self.callers).for_each(|&who| self.county.start(who));
         self.county.run_s(100);
-        for (words, name) in self.words.iter().filter(|(words, _)| !self.withdrawn.contains(*words)) {
+        for (words, name) in &self.words {
             for &who in &self.dispatchers {
                 let Some(shown) = self.county.shown(who, words) else { continue };
-                assert_eq!(shown.call.unwrap().name, *name, "{words} for {}", self.county.apps[who].name);
+                let given = shown.call.unwrap().name;
+                if given.is_some() || !self.withdrawn.contains(words) {
+                    assert_eq!(given, *name, "{words} for {}", self.county.apps[who].name);
+                }
             }
         }
     }
@@ -277,5 +285,5 @@ fn what_a_desk_shows_follows_from_the_value_and_outlasts_any_list() {
 
 #[test]
 fn that_holds_through_power_cuts_dropped_links_and_restored_callers() {
-    seeds(&[100_369, 100_461]).for_each(|seed| play(seed, true));
+    seeds(&[100_369, 100_461, 101_102]).for_each(|seed| play(seed, true));
 }
