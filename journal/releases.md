@@ -10,7 +10,22 @@ This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an 
 | First texts' p99, s | 451 to 456 | 442 to 453 |
 | The simulator's processor time, median and range, s | 505 (496 to 545) | 555 (529 to 563) |
 
-The storm on 750 real processes, `lost-gateways` and the long runs of fault seeds were not repeated. The cost of the fixes after f00efb6d has not been measured.
+These were played once each at cbae07ec, on a busy machine:
+
+| what | result |
+| --- | --- |
+| The simulated `storm --modem sx1262` | Every promise held, no text was unshown, and the emergencies' p99 was 3.5 s |
+| The simulated `lost-gateways --modem sx1262` | Every promise held, and no saved text was unshown. 7,212 receipts were still on their way at its end |
+| 1,500 fault seeds from 710000, with `borders`, `takers` and `travellers` | One failed, which was traced to the checker |
+| Nearly all of 1,500 from 700000, with the checks of second disks, waits and accounts, among full stores, large files and changing quotas | 63 failed: 27 for second disks, 30 for waits, and 6 otherwise. Most of the first two groups led to fixes in the product or the check, and [the rest](../README.md#known-issues) are not traced |
+| Each of the 15 fuzzers, for four minutes | One found [an overflow](bugs/huge_file_overflows_estimate.md) |
+
+The later fixes' own costs are in their files in [bugs/](bugs). The largest are these:
+
+- A gateway and its mirror each read up to 128 KiB a second while mail waits, to [find damage in time](bugs/corrupt_record_leaves_one_disk.md).
+- A call between gateways is about 30 bytes and its caller's name longer, and 44 more for each reply.
+- While a dispatcher is in another county, each change to one of her calls costs a letter to each colleague.
+- On a scarce channel that is full, [marks and replies reach other desks up to twice as late](bugs/scarce_channel_spent_on_repeats.md).
 
 `checks/upgrade` passed five times from 0.4.0 and five times from 0.5.0, with no failure, once the two bugs that it had found in replies were fixed.
 

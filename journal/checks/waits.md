@@ -7,7 +7,7 @@ The fault simulator excused any delay under a day, and its counties were always 
 | kinds | seeds | result |
 | --- | --- | --- |
 | `pockets,crowds,waits` | From 300000, cut short before 200 | 300007 showed [mail that queued for an heir](../bugs/mail_queues_for_heir.md) |
-| `slow-links,waits` | 100 from 303000 | 303034 showed [a missed shortcut](../bugs/shortcut_missed_as_link_comes_up.md). 303019 was the check's fault. 303038 is not traced |
+| `slow-links,waits` | 100 from 303000 | 303034 showed [a missed shortcut](../bugs/shortcut_missed_as_link_comes_up.md). 303019 was the check's fault. In 303038 a file was crossing the better link all along, and took 314 s where the check allowed 312. It now passes, though no fix was aimed at it |
 | `splits` | From 301000, cut short before 400 | Four failures led to [two](../bugs/spare_round_not_repeated.md) [fixes](../bugs/split_county_by_air.md). In 301114, 301137, 301186 and 301254 a message was still never shown |
 | `pockets,travellers` | From 302000, cut short before 400 | None failed |
 

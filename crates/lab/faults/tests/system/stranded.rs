@@ -40,9 +40,13 @@ pub fn pass_of(trial: &str) -> Pass {
 #[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_trial_with_many_restores_settles_in_half_a_day() {
+    let mut script = Script::load(&folder().with_file_name("late").join("21051351")).unwrap();
     // It takes 21 to 26 hours, as the dice fall.
-    let settled = pass_of("21051351").settled;
-    assert!(settled.as_secs() < 12 * 3600, "only late: all settled after {settled:?}");
+    for dice in 1..=6 {
+        script.settings.seed = dice;
+        let settled = script.play().unwrap_or_else(|failure| panic!("{failure}")).settled;
+        assert!(settled.as_secs() < 12 * 3600, "only late: all settled after {settled:?}");
+    }
 }
 
 #[test]
