@@ -23,11 +23,11 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a gateway's only link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. A second reader, which is a model, failed to refute [the proof](bugs/saved_on_one_disk_after_250_ms.md). |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
-| `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. |
+| `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. [Its file](bugs/revoked_mirror_and_wiped_ward.md) has a cure that is not built. |
 | `mirror_copy_gone_past_4_mib` | Fixed | `a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | [Its own file](bugs/mirror_copy_gone_past_4_mib.md) has the cause. |
 | `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
 | `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. A second reader, which is a model, failed to refute [the proof](bugs/sender_left_recipient_restored.md). |
-| `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. |
+| `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. [Its file](bugs/lying_twin.md) has a cure that is not built. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
 | `store_in_memory_says_saved` | Fixed | `image_in_memory_says_saved` | [Its own file](bugs/image_in_memory_says_saved.md) has the cause. |
 | `browser_evicts_identity` | Open | `known_issue_an_identity_outlasts_a_browser_that_erases_its_storage` | A browser can erase a phone's identity and messages, as Safari does after 7 unused days and a private tab does when it closes. No fix was tried, as a page has no storage that its browser can't erase. |

@@ -16,7 +16,7 @@ These were played once each at cbae07ec, on a busy machine:
 | --- | --- |
 | The simulated `storm --modem sx1262` | Every promise held, no text was unshown, and the emergencies' p99 was 3.5 s |
 | The simulated `lost-gateways --modem sx1262` | Every promise held, and no saved text was unshown. 7,212 receipts were still on their way at its end |
-| 1,500 fault seeds from 710000, with `borders`, `takers` and `travellers` | One failed, which was traced to the checker |
+| 1,500 fault seeds from 710000, with `borders`, `takers` and `travellers` | One failed, which was traced to [the checker](checks/label-taken-back.md) |
 | Nearly all of 1,500 from 700000, with the checks of second disks, waits and accounts, among full stores, large files and changing quotas | 63 failed: 27 for second disks, 30 for waits, and 6 otherwise. Most of the first two groups led to fixes in the product or the check, and [the rest](../README.md#known-issues) are not traced |
 | Each of the 15 fuzzers, for four minutes | One found [an overflow](bugs/huge_file_overflows_estimate.md) |
 

@@ -1,6 +1,6 @@
 # An untaken call doesn't move to a dispatcher in another county
 
-**Found by** the model that mended [calls for dispatchers abroad](../dispatchers-abroad.md). It is open.
+**Found by** the model that mended [calls for dispatchers abroad](../dispatchers-abroad.md). A tester, which is a model too, showed the same where the laptop at home has died. It is open.
 
 **How it shows.** A desk at home shows a call, and nobody is at it. The county's other dispatcher works from a neighbour's shelter, and never gets the call.
 

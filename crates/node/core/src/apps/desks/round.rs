@@ -8,6 +8,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_calls::{Digest, Name};
 use harbor_region::NodeId;
+use harbor_routing::BorderState;
 
 use super::Desks;
 use super::carried::carried;
@@ -32,7 +33,8 @@ impl Desks {
         let mut last = std::mem::take(&mut self.round.0);
         let gateways = self.peers.out_of_reach().chain(self.places.iter().map(|stop| stop.gateway));
         let beyond = BTreeSet::from_iter(gateways.filter(|&node| may_be_in_other_part(cx, node)));
-        if beyond.is_empty() {
+        // A gateway that has only died would be sent whole calls for hours, which no radio can spare.
+        if beyond.is_empty() || cx.routes.borders().values().all(|&it| it != BorderState::Ip) {
             return None;
         }
         self.open_to_far_desks(cx, |node| beyond.contains(&node), false);
@@ -41,7 +43,7 @@ impl Desks {
                 let known = last.remove(&(name, peer)).filter(|&(digest, ..)| digest == entry.digest);
                 let (_, mut times, mut due) = known.unwrap_or((entry.digest, 0, Some(cx.now)));
                 if due.is_some_and(|due| due <= cx.now) {
-                    let note = carried(cx, name, entry).filter(|_| entry.is_current(cx));
+                    let note = carried(cx, name, entry);
                     cx.changes
                         .notes_round
                         .extend(note.map(|note| (peer, super::peers::encode(cx.me, &note))));
