@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Kind};
-use harbor_calls::Name;
+use harbor_calls::{Digest, Name};
 
 /// None of this outlasts a restart, after which the whole table is looked at again.
 #[derive(Default)]
@@ -12,6 +12,8 @@ pub struct Syncing {
     pub is_even: bool,
     /// Since it started, this app has listed its calls from abroad.
     pub has_listed: bool,
+    /// Colleagues' lists that came before the gateway had given this app its calls, by their keys.
+    pub early_lists: BTreeMap<[u8; 32], Vec<(Name, Digest)>>,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.
     pub is_hidden: bool,
     pub is_said_hidden: bool,

@@ -109,6 +109,10 @@ impl<S: Storage> Client<S> {
         from: &Desk,
         listed: &[(Name, Digest)],
     ) -> Result<(), Error> {
+        if !self.calls.sync.is_even && !self.is_abroad() {
+            self.calls.sync.early_lists.insert(from.key, listed.into());
+            return Ok(());
+        }
         let (her, Some(plan)) = (initials(&from.key), self.plan.clone()) else { return Ok(()) };
         let listed = BTreeMap::from_iter(listed.iter().copied());
         for Kept { name, call, .. } in self.live_calls()?.into_iter().filter(|it| has_words(&it.call)) {
@@ -123,6 +127,14 @@ impl<S: Storage> Client<S> {
             {
                 self.write_part(now, from, (name, &call), ours, Extent::Whole);
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn hear_early_lists(&mut self, now: Instant) -> Result<(), Error> {
+        let mut lists = std::mem::take(&mut self.calls.sync.early_lists);
+        for desk in Vec::from_iter(self.other_dispatchers().cloned()) {
+            lists.remove(&desk.key).map(|listed| self.hear_list(now, &desk, &listed)).transpose()?;
         }
         Ok(())
     }

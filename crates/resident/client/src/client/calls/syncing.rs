@@ -98,6 +98,7 @@ impl<S: Storage> Client<S> {
                     (!kept.call.is_empty()).then(|| self.tell_gateway_of(&kept));
                 }
                 self.calls.sync.is_even = true;
+                self.hear_early_lists(now)?;
                 self.calls
                     .sync
                     .doubted
