@@ -10,7 +10,7 @@ This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an 
 | First texts' p99, s | 451 to 456 | 442 to 453 |
 | The simulator's processor time, median and range, s | 505 (496 to 545) | 555 (529 to 563) |
 
-These were played once each at cbae07ec, on a busy machine:
+These were played once each on a busy machine, at cbae07ec but for `calls` and the fuzzers:
 
 | what | result |
 | --- | --- |
@@ -18,6 +18,7 @@ These were played once each at cbae07ec, on a busy machine:
 | The simulated `lost-gateways --modem sx1262` | Every promise held, and no saved text was unshown. 7,212 receipts were still on their way at its end |
 | 1,500 fault seeds from 710000, with `borders`, `takers` and `travellers` | One failed, which was traced to [the checker](checks/label-taken-back.md) |
 | Nearly all of 1,500 from 700000, with the checks of second disks, waits and accounts, among full stores, large files and changing quotas | 63 failed: 27 for second disks, 30 for waits, and 6 otherwise. Most of the first two groups led to fixes in the product or the check, and [the rest](../README.md#known-issues) are not traced |
+| The simulated `calls --modem sx1262`, seed 201, at cd421a26 | Every promise held. The p99 until a desk showed a call was 2.3 s in the burst, and 26 s later |
 | Each of the 15 fuzzers, for four minutes | One found [an overflow](bugs/huge_file_overflows_estimate.md) |
 
 The later fixes' own costs are in their files in [bugs/](bugs). The largest are these:
