@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         match form % 4 {
             0 => {
                 if let Ok(row) = postcard::from_bytes::<Row>(bytes) {
-                    replica.hear(NEIGHBOUR, row, &MAP.plan);
+                    replica.hear(NEIGHBOUR, row, &MAP.plan, form >= 128);
                     _ = (replica.call().needs_person(&MAP.plan), replica.row_for(NEIGHBOUR));
                 }
             }
