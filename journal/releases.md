@@ -10,6 +10,19 @@ This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an 
 | First texts' p99, s | 451 to 456 | 442 to 453 |
 | The simulator's processor time, median and range, s | 505 (496 to 545) | 555 (529 to 563) |
 
+This is `storm --modem sx1262` on 750 real processes, ended at 200 s. The builds took turns on an idle AMD EPYC virtual machine with 32 cores, with no real-time priority. Every promise held in each run.
+
+| | 0.5.0 | a5007e2a |
+| --- | --- | --- |
+| Emergencies by radio, p99, s | 3.97, 3.44, 3.62 | 3.77, 3.64, 3.36 |
+| The slowest of them, s | 6.5, 5.3, 5.2 | 6.8, 4.6, 5.3 |
+| "Saved", p99, ms | 40, 40, 39 | 44, 39, 44 |
+| Messages that need no radio, p99, ms | 45, 37, 34 | **196**, 35, **172** |
+| The slowest of those, s | 5.6, 2.0, 1.9 | **10.9**, 2.9, **10.9** |
+| Processor time, s | 1,535, 1,555, 1,619 | 1,592, 1,604, 1,643 |
+
+The two worse runs for messages that need no radio are not traced.
+
 These were played once each on a busy machine, at cbae07ec but for `calls` and the fuzzers:
 
 | what | result |
@@ -28,7 +41,7 @@ The later fixes' own costs are in their files in [bugs/](bugs). The largest are 
 - While a dispatcher is in another county, each change to one of her calls costs a letter to each colleague.
 - On a scarce channel that is full, [marks and replies reach other desks up to twice as late](bugs/scarce_channel_spent_on_repeats.md).
 
-`checks/upgrade` passed five times from 0.4.0 and five times from 0.5.0, with no failure, once the two bugs that it had found in replies were fixed.
+`checks/upgrade` passed five times from 0.4.0 and five times from 0.5.0, with no failure, once the two bugs that it had found in replies were fixed. It passed once more from each at a5007e2a.
 
 ## 0.5.0 against its targets
 
