@@ -35,6 +35,8 @@ Later fixes took the count to 1,505 kB. `--flatten --rereloop` and two more roun
 
 The fixes after 0.5.0 took the count to about 1,620 kB, mostly for visits, groups, **Family** and CAP files. We kept them, looked for no saving, and raised the test's limit from 1,500 to 1,650 kB, in four steps. At 5 Mbit/s that is 0.2 s more.
 
+Further fixes took it to 1,655 kB. A gateway now packs each file at gzip's highest level, which gives 1,626 kB. It does so once after each start, so the first phone waits longer, by a time that was not measured on a Pi.
+
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 
 | | "s" | "z" |

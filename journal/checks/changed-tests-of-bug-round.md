@@ -112,3 +112,16 @@ A third model read these, and the rulings are in its words.
 | Rigs and shared functions take more arguments, or become public | d528a11d, 01b105d6, b50d34b2, 4269add6, 43f8cd2d, 8a4aa4b5, a6827753, f6443566, b69e6921 | As strict. Their earlier users behave as before |
 
 The authors then put back the guard of `slow_links.rs` and the old story of the largest file, and recorded the first load's size.
+
+## Later rulings
+
+Three further readers, which are models, ruled on the tests that changed after cbae07ec. They only read.
+
+| change | ruling | what followed |
+| --- | --- | --- |
+| The check of second disks counts a mirror's copies | Eased, as it excused a mirror too early | It has the product's limit, and a second reading found it as strict |
+| Two tests of blocks after a restore | Eased, by a restart and a longer wait | Both were put back, and read again |
+| The checker allows for a label that a clock took back | Eased | It was reverted |
+| The seeded shifts excuse some callers' names | Eased | The excuse was narrowed, and read again. Its look at a desk leaves a stopped app running, which is still to mend |
+| Trial 21051351 had one seed in place of six | Eased | It has six again. It still stops at the first that is late |
+| The desk's browser test waits for a call's line before it counts | As strict, as the page draws the prompt first | |

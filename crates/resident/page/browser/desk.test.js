@@ -93,7 +93,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosa.inspect("call-dialog");
     await rosa.dialog.getByRole("button", { name: "Send emergency text" }).dblclick();
     await rosaIsTold(/No desk has it yet/);
-    // The conversation is fetched after the prompt is drawn.
+    // The conversation's lines are fetched after the prompt is drawn.
     await rosa.sees("Smoke from the mill");
     assert.equal(await rosa.thread.getByText("Smoke from the mill").count(), 1);
   });

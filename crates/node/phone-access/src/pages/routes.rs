@@ -156,7 +156,7 @@ fn files() -> BTreeMap<&'static str, File> {
 async fn pack(plain: Bytes) -> std::io::Result<Packed> {
     let work = move || {
         let mut gzip = Vec::new();
-        GzEncoder::new(&*plain, Compression::default()).read_to_end(&mut gzip)?;
+        GzEncoder::new(&*plain, Compression::best()).read_to_end(&mut gzip)?;
         gzip.shrink_to_fit();
         Ok(Packed { gzip: gzip.into(), tag: format!("W/\"{:.32}\"", blake3::hash(&plain).to_hex().as_str()) })
     };
