@@ -10,4 +10,4 @@ Found by the tester `second`, a model.
 
 **Tests.** `a_link_is_foreign_again_once_its_far_end_is_reinstated` in `carriers/stream/tests/link/foreign.rs`, and the script.
 
-**Left.** The region file can't state `foreign`, so it must be added to each `node.toml` that `sign` writes. A node keeps the one that it has through every plan, so that matters only when its files are installed anew.
+**Left.** `sign` dropped `foreign` from each `node.toml` that it wrote, which is [a bug of its own](sign_forgets_foreign_link.md).

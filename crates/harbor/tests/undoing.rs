@@ -106,6 +106,37 @@ fn signing_keeps_a_nodes_data_folder() -> Result<()> {
 }
 
 #[test]
+fn signing_keeps_the_relay_of_a_foreign_link_until_the_link_goes() -> Result<()> {
+    let office = Office::signed()?;
+    let unlinked = format!(
+        "{REGION}[[node]]\nname = 'hill'\nkind = 'gateway'\nstorage_mib = 64\naddress = '127.0.0.1:9'\n"
+    );
+    let link = "[[link]]\nname = 'up'\na = 'hall'\nb = 'hill'\ncarrier = 'fiber'\nrate_bps = 9600\n";
+    office.write("region.toml", &format!("{unlinked}{link}"))?;
+    office.run("region keys region.toml deploy")?;
+    office.sign()?;
+    let ends = ["hall", "hill"].map(|node| format!("deploy/nodes/{node}/node.toml"));
+    let (foreign, dial) = ("foreign = [\"up\"]\n", "[dial]\nup = \"127.0.0.1:7\"\n");
+    for end in &ends {
+        let written = office.read(end)?;
+        let undialled = written.split("[dial]").next().unwrap_or_default();
+        office.write(end, &format!("{foreign}{undialled}{dial}"))?;
+    }
+    office.sign()?;
+    for end in &ends {
+        let kept = office.read(end)?;
+        ensure!(kept.contains(foreign) && kept.contains(dial), kept);
+    }
+    office.write("region.toml", &unlinked)?;
+    office.run("region sign region.toml deploy --allow-unreachable --renumber")?;
+    for end in &ends {
+        let left = office.read(end)?;
+        ensure!(!left.contains("\"up\"") && !left.contains("[dial]"), left);
+    }
+    Ok(())
+}
+
+#[test]
 fn an_old_file_does_not_revoke_a_node_that_was_reinstated_since() -> Result<()> {
     let whole = format!("{REGION}[[node]]\nname = 'mast'\nkind = 'relay'\nstorage_mib = 64\n");
     for is_by_hand in [false, true] {

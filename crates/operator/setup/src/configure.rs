@@ -1,6 +1,6 @@
 //! Works out one node's configuration from the addresses and modems in the region file.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use harbor_config::{self as config, Config, Listen};
 use harbor_region::input::{self, Value};
@@ -30,12 +30,28 @@ pub(crate) fn configure(plan: &Plan, node: NodeId) -> Config {
     }
 }
 
-/// As an earlier configuration states it. A node that lost this setting would start without its mail.
-pub(crate) fn data_folder(config: &Path) -> Option<PathBuf> {
-    let read = |text: &str| {
-        Ok(Value::from_toml(&input::plain_spaces(text))?.fields()?.require("data")?.text()?.into())
+/// Takes from the node's earlier file what no region file can state: where its mail is, and which of its links have
+/// another make of bundle node in the middle. A misspelt key elsewhere in that file costs neither.
+pub(crate) fn keep_own_settings(config: &mut Config, earlier: &Path, plan: &Plan, node: NodeId) {
+    let links = plan.region.links.iter().filter(|link| [link.a, link.b].contains(&node));
+    let links = Vec::from_iter(links.map(|link| link.name.as_str()));
+    let keep = |text: &str| {
+        let text = input::plain_spaces(text);
+        let file = Value::from_toml(&text)?;
+        let fields = file.fields()?;
+        if let Some(data) = fields.get("data") {
+            config.data = data.text()?.into();
+        }
+        for link in fields.each("foreign", Value::text)?.into_iter().filter(|it| links.contains(it)) {
+            if let Some(relay) = fields.require("dial")?.fields()?.get(link) {
+                config.dial.insert(link.into(), relay.text()?.into());
+                config.foreign.push(link.into());
+            }
+        }
+        Ok(())
     };
-    input::load(config, harbor_region::LARGEST_REGION_MIB, read).ok()
+    // A new node has no such file.
+    let _ = input::load(earlier, harbor_region::LARGEST_REGION_MIB, keep);
 }
 
 pub(crate) fn listeners(site: &Site) -> Listen {

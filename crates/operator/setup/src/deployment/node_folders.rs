@@ -7,12 +7,12 @@ use std::sync::OnceLock;
 use harbor_region::{NodeId, Plan};
 
 use super::{Deployment, node_keys, write_private};
-use crate::configure::{PLAN_FILE, configure, data_folder};
+use crate::configure::{PLAN_FILE, configure, keep_own_settings};
 
 const CONFIG_FILE: &str = "node.toml";
 const UNIT_FILE: &str = "harbor-node.service";
 const UNIT: &str = include_str!("../../harbor-node.service");
-const CONFIG_HEADER: &str = "# `harbor region sign` writes this file anew each time, and keeps only `data`. Make other changes in the region file.\n";
+const CONFIG_HEADER: &str = "# `harbor region sign` writes this file anew each time, and keeps only `data`, `foreign` and the `dial` of those links.\n# Make other changes in the region file.\n";
 /// Each file waits for the disk twice, and a disk serves many such waits with one flush.
 const WRITERS: usize = 64;
 /// A few folders are not worth a thread.
@@ -61,7 +61,7 @@ impl Deployment {
 
 fn write_settings(folder: &Path, plan: &Plan, id: NodeId) -> anyhow::Result<()> {
     let (path, unit, mut config) = (folder.join(CONFIG_FILE), folder.join(UNIT_FILE), configure(plan, id));
-    config.data = data_folder(&path).unwrap_or(config.data);
+    keep_own_settings(&mut config, &path, plan, id);
     write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
     if fs::read_to_string(&unit).is_ok_and(|old| old == UNIT) { Ok(()) } else { write_private(&unit, UNIT) }
 }
