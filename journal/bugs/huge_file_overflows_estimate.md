@@ -8,6 +8,6 @@
 
 **Fix.** The rounding saturates.
 
-**Tests.** The fuzzer's input, played again.
+**Test.** `the_largest_size_that_an_app_can_ask_about_is_timed_as_large` in `crates/node/routing/tests/routing/windows.rs`. The fuzzer's own input was not kept.
 
 **Cost.** None.

@@ -45,6 +45,14 @@ fn a_bundle_waits_at_a_port_rides_the_ferry_and_leaves_at_another() {
 }
 
 #[test]
+fn the_largest_size_that_an_app_can_ask_about_is_timed_as_large() {
+    let net = &mut Net::new(vec![link(0, 1, Wifi)]);
+    let wait = |net: &mut Net, bytes| net.step(0, 1, Bulk, bytes).map(|step| step.wait);
+    let (large, largest) = (wait(net, u32::MAX / 2), wait(net, u32::MAX));
+    assert!(large > Some(Duration::from_secs(1000)) && largest >= large, "{large:?} and {largest:?}");
+}
+
+#[test]
 fn a_short_window_is_filled_but_not_overbooked() {
     let net = &mut Net::new(vec![call(0, 1, 3000)]);
     let book = |_| {
