@@ -129,6 +129,7 @@ Each file records one design decision: the problem, the options that were tried 
 ## Bugs
 
 - [known-bugs](known-bugs.md): The state of each fault that was known at 0.5.0
+- [documents-that-disagreed](documents-that-disagreed.md): Twelve promises that two pages of 0.5.0 stated differently
 - [bugs/](bugs): One file for each bug: who found it, its cause, its fix and its test
 - [first-load](first-load.md): Keeping a walk-up phone's first load under 1.5 MB
 - [setting-up](setting-up.md): Absent desks, antennas, and how many storms a verdict needs

@@ -48,6 +48,18 @@ fn a_touch_at_either_colleagues_page_keeps_it_at_their_desk() {
 }
 
 #[test]
+#[should_panic(expected = "the idle desk lacks it")]
+fn known_issue_a_call_that_a_staffed_desk_leaves_for_an_hour_goes_to_an_idle_one() {
+    let (mut county, [maria, _, pat, ana]) = County::staffed();
+    county.call(ana, "help");
+    for _ in 0..90 {
+        county.run_s(40);
+        [maria, pat].into_iter().for_each(|who| county.touch(who));
+    }
+    assert_eq!(county.stage(pat, "help"), Some(Stage::Shown), "the idle desk lacks it");
+}
+
+#[test]
 fn its_minute_goes_on_while_the_desks_app_runs_only_for_moments() {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();
     county.stop(dev);
