@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Nodes;
+use crate::{Nodes, Zones};
 
 /// The digest of a message's sender and identifier.
 pub type Id = [u8; 6];
@@ -33,6 +33,8 @@ pub struct Message {
     /// Of its areas' names, and of their shapes.
     pub places: Option<Digest>,
     pub shapes: Option<Digest>,
+    /// `None` if they are not known.
+    pub zones: Option<Zones>,
     /// `None` unless it draws its whole area.
     pub nodes: Option<Nodes>,
     /// The nodes for which it was issued with no words, or near which a cancellation leaves some ground.
@@ -48,6 +50,15 @@ impl Message {
     /// Whether it has words for the node, or as a cancellation leaves nothing near it, whatever the warning's outline.
     pub fn covers(&self, node: NodeId) -> bool {
         self.nodes.as_ref().is_none_or(|nodes| nodes.contains(&node) && !self.spared.contains(&node))
+    }
+
+    /// Whether these cancellations, which draw nothing, may name only a part of this warning's area between them.
+    pub fn has_zone_beyond(&self, cancellations: &[&Self]) -> bool {
+        let ended = Vec::from_iter(cancellations.iter().filter_map(|it| it.zones.as_ref()));
+        let may_be_partial = |it: &&Self| it.places.is_some() && it.places != self.places;
+        self.places.is_some()
+            && cancellations.iter().all(may_be_partial)
+            && self.zones.as_ref().is_none_or(|zones| ended.is_empty() || zones.outlast(&ended))
     }
 
     fn ids(&self) -> impl Iterator<Item = &Id> {
@@ -130,6 +141,11 @@ impl<'a> Incident<'a> {
                 nodes.clear();
             }
         }
+        if message
+            .has_zone_beyond(&Vec::from_iter(cancellations.iter().copied().filter(|it| it.nodes.is_none())))
+        {
+            cancellations.retain(|it| it.nodes.is_some());
+        }
         // The warning may have been issued everywhere, whatever it drew.
         if cancellations.iter().any(|it| it.has_outline_of(message)) {
             nodes.clear();
@@ -148,7 +164,8 @@ impl<'a> Incident<'a> {
         }) {
             if let Some(drawn) = later.nodes.as_ref().filter(|it| !it.is_empty()) {
                 let rest = rest.get_or_insert_with(|| drawn.clone());
-                rest.retain(|&node| drawn.contains(&node) && !cancellation.covers(node));
+                let is_lifted = |node| cancellation.nodes.is_some() && cancellation.covers(node);
+                rest.retain(|&node| drawn.contains(&node) && !is_lifted(node));
             }
             if self.refers(cancellation, message) {
                 return rest.is_none_or(|rest| !rest.is_empty());

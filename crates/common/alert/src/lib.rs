@@ -11,6 +11,7 @@ mod ledger;
 mod rulings;
 mod signed;
 mod source;
+mod zones;
 
 pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Warning, Wording};
 pub use area::{Area, Nodes, warnable};
@@ -19,3 +20,4 @@ pub use ledger::{Ledger, Line, MOST_CURRENT, THREADS_EACH, Thread};
 pub use rulings::Ruling;
 pub use signed::{LARGEST_BYTES, Signed};
 pub use source::{Dossier, Ending, Messages, Source, Version};
+pub use zones::Zones;

@@ -90,6 +90,10 @@ impl Signed {
         self.issued_s > self.thread.begun_s || self.dossier().is_some_and(|it| it.may_end_others())
     }
 
+    pub fn is_cancellation_by_hand(&self) -> bool {
+        self.alert().warning.is_none() && self.dossier().is_some_and(|it| it.is_by_hand)
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }

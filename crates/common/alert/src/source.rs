@@ -5,11 +5,11 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use crate::incident::{Digest, Id, Message, Name};
-use crate::{Area, Nodes, Signed};
+use crate::{Area, Nodes, Signed, Zones};
 
 /// Each takes air. What older ones have replaced is nearly always among the [`Source::ancestors`] of a later one.
 const MOST_MESSAGES: usize = 12;
-const MOST_MESSAGES_BYTES: usize = 400;
+const MOST_MESSAGES_BYTES: usize = 500;
 /// Of one message: its first, and its latest.
 const MOST_REFERENCES: usize = 8;
 
@@ -35,12 +35,14 @@ pub struct Source {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dossier {
     pub is_test: bool,
-    /// An alerter has changed or cancelled this alert with no file.
+    /// Its words are an alerter's own, or it is a cancellation that she made with no file.
     pub is_by_hand: bool,
     /// It replaces these and its own key's last, and no version that its signer had not heard of.
     pub replaced: Vec<Version>,
     pub endings: Vec<Ending>,
     pub messages: Messages,
+    /// Its message went to the whole region, whatever that draws.
+    pub is_overruled: bool,
 }
 
 /// An alert, with all before it in its thread.
@@ -67,6 +69,8 @@ pub struct Messages {
     names: Vec<Name>,
     outlines: Vec<(Option<Digest>, Option<Digest>, Option<Area>)>,
     entries: Vec<Entry>,
+    /// Each with the place of its outline.
+    zones: Vec<(u8, Zones)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +96,9 @@ impl Source {
 
     /// An earlier release's has none.
     pub fn dossier(&self) -> Option<Dossier> {
-        let plain = self.mask(&self.references[self.ancestors().len()..]);
+        let mut plain = self.mask(&self.references[self.ancestors().len()..]);
+        // Fields that its signer's build lacked are empty.
+        plain.extend((plain.len() > 1).then_some(Id::default()));
         postcard::from_bytes(plain.get(1..)?.as_flattened()).ok()
     }
 
@@ -162,11 +168,15 @@ impl Messages {
         };
         let area = |nodes: &Nodes| Area::from_iter(nodes.iter().copied());
         let kept = references.iter().filter(is_kept).take(MOST_REFERENCES);
+        let outline = place_in(&mut self.outlines, (*places, *shapes, nodes.as_ref().map(area)));
+        let zones = message.zones.clone().filter(Zones::are_told);
+        let is_new = self.zones.iter().all(|it| it.0 != outline);
+        self.zones.extend(zones.filter(|_| is_new).map(|it| (outline, it)));
         self.entries.push(Entry {
             name: place_in(&mut self.names, *name),
             references: kept.map(|&it| place_in(&mut self.names, it)).collect(),
             is_cancellation: message.is_cancellation,
-            outline: place_in(&mut self.outlines, (*places, *shapes, nodes.as_ref().map(area))),
+            outline,
             spared: area(spared),
             worded_until_s: message.worded_until_s,
         });
@@ -180,7 +190,7 @@ impl Dossier {
 
     /// `all` are the nodes that can be warned.
     pub fn messages(&self, all: &Nodes) -> Vec<Message> {
-        let Messages { names, outlines, entries } = &self.messages;
+        let Messages { names, outlines, entries, zones } = &self.messages;
         let name = |&place: &u8| names.get(usize::from(place)).copied();
         let listed = |area: &Area| if area.is_region() { Nodes::new() } else { area.among(all) };
         let message = |entry: &Entry| {
@@ -193,6 +203,7 @@ impl Dossier {
                 is_cancellation: entry.is_cancellation,
                 places: *places,
                 shapes: *shapes,
+                zones: zones.iter().find(|it| it.0 == entry.outline).map(|it| it.1.clone()),
                 nodes: nodes.as_ref().map(listed),
                 spared: listed(&entry.spared),
                 worded_until_s: entry.worded_until_s,

@@ -3,7 +3,7 @@
 use ed25519_dalek::SigningKey;
 use harbor_alert::{
     Alert, AlertError, Area, Dossier, Ending, Extras, Ledger, Message, Messages, Name, Nodes, Sequel, Signed,
-    Source, THREADS_EACH, Version, Warning, Wording,
+    Source, THREADS_EACH, Version, Warning, Wording, Zones,
 };
 use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
@@ -143,6 +143,7 @@ fn the_dossier_of_an_alert_of_the_third_version_is_read_whole() {
         replaced: vec![Version::of(&signed(1005, 5))],
         endings: vec![Ending { name: first, early_blocks: 1, area: Area::from_iter([NodeId(4)]) }],
         messages: Messages::pack(&messages),
+        is_overruled: false,
     };
     let sample = &include_bytes!("version-3.alert")[..];
     let opened = Signed::open(sample.into(), [ResidentKey::of(&key(1))]).unwrap();
@@ -151,4 +152,21 @@ fn the_dossier_of_an_alert_of_the_third_version_is_read_whole() {
     assert_eq!(source.unwrap().ancestors(), [first.id]);
     assert_eq!(opened.dossier().unwrap().messages(&nodes), messages);
     assert_eq!(opened.dossier(), Some(dossier));
+}
+
+/// The sample never changes. It has the fields that follow a dossier's messages.
+#[test]
+fn a_dossier_with_zones_and_an_overruled_outline_is_read_whole() {
+    let zones = Some(Zones::new([&"MEZ029".to_owned()], [&"North Shore".to_owned()]));
+    let messages = [Message { zones, ..Message::default() }];
+    let dossier = Dossier { messages: Messages::pack(&messages), is_overruled: true, ..Dossier::default() };
+    let sample = [
+        &[0, 0, 0, 0, 1][..],
+        &[0; 7],
+        &[1, 0, 0, 0, 1],
+        &[0; 6],
+        &[1, 0, 1, 249, 129, 23, 1, 250, 247, 26, 1],
+    ];
+    assert_eq!(postcard::from_bytes(&sample.concat()).as_ref(), Ok(&dossier));
+    assert_eq!(dossier.messages(&Nodes::new()), messages);
 }

@@ -1,6 +1,6 @@
 //! Alerts that carry CAP messages: what their rulings mean for this resident, and the dossiers of this app's own.
 
-use harbor_alert::{Alert, Ending, Messages, Nodes, Ruling, Signed, Source, Version, Warning};
+use harbor_alert::{Alert, Dossier, Ending, Messages, Nodes, Ruling, Signed, Source, Version, Warning};
 use harbor_bundle::Instant;
 
 use super::{AlertStanding, KnownAlert, Note, last_warning, unix};
@@ -142,8 +142,11 @@ impl<S: Storage> Client<S> {
     ) -> Option<Source> {
         let (is_by_hand, before) = (source.is_none(), earlier.alert());
         let source = source.or(before.extras.source)?;
-        let mut dossier = source.dossier().filter(|_| !is_by_hand).unwrap_or_default();
-        (dossier.is_test, dossier.is_by_hand) = (is_test, dossier.is_by_hand || is_by_hand);
+        let mut dossier = Dossier { is_test, ..source.dossier().unwrap_or_default() };
+        if is_by_hand {
+            dossier =
+                Dossier { is_test, is_by_hand, is_overruled: dossier.is_overruled, ..Dossier::default() };
+        }
         // An area that was chosen by hand may take in the file's other parts.
         let ends_file = is_by_hand && earlier.dossier().is_none_or(|it| !it.is_by_hand);
         if let Some((name, warning)) = source.file().zip(before.warning).filter(|_| ends_file) {

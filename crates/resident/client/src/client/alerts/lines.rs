@@ -54,7 +54,9 @@ impl<S: Storage> Client<S> {
         let weight = |(signed, note): &(Signed, Note)| {
             let holds = self.holds(signed);
             let is_mine = match self.is_alerter() {
-                true => [signed.thread.key == self.card().key && (holds || is_cancelled_by_hand(signed)); 2],
+                true => {
+                    [signed.thread.key == self.card().key && (holds || signed.is_cancellation_by_hand()); 2]
+                }
                 false => [self.warns_me(signed), self.has_warned_me(signed, note)],
             };
             (self.is_valid(signed), is_mine, holds, last_warning(signed, note).is_some(), signed.rank())
@@ -129,8 +131,4 @@ impl<S: Storage> Client<S> {
         let only = all().next().filter(|first| all().all(|it| it.line == first.line));
         only.or_else(|| all().find(|it| it.thread.key == self.card().key)).map(|it| it.line)
     }
-}
-
-fn is_cancelled_by_hand(signed: &Signed) -> bool {
-    signed.alert().warning.is_none() && signed.dossier().is_some_and(|it| it.is_by_hand)
 }

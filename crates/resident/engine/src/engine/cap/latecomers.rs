@@ -6,8 +6,9 @@
 use harbor_alert::Message;
 
 use super::history::{History, Record};
+use super::opening::follows_everywhere;
 use super::steps::{Standing, Steps};
-use super::{Engine, intent, memos, sources};
+use super::{Engine, memos, sources};
 use crate::api::{Cause, Problem};
 
 impl Engine {
@@ -33,7 +34,7 @@ impl Engine {
         tried.push(standing.alert.id.clone());
         let name = record.message().name;
         steps.carrying = in_force.iter().filter(|it| it.file() == Some(name)).cloned().collect();
-        let source = sources::of(&record, &history, &self.published_messages()?);
+        let source = sources::of(&record, &history, &self.published_messages()?, false);
         // Any other refusal is one that the alerter hears on opening the file again.
         if let Err(problem) = self.sign_steps(&steps, &source, times, None)
             && problem.cause == Cause::Storage
@@ -68,10 +69,7 @@ fn steps_for(
     let counts = |it: &Record| !has_seen(it, standing) || is_as_filed && (it.was_idle || it.is_cancellation);
     let (own, mut others): (Vec<_>, Vec<_>) =
         all.read_of(&incident).into_iter().partition(|(_, it)| it.name == name);
-    let is_in_doubt = |it: &Record| {
-        intent::follows_everywhere(it, it.nodes.as_ref(), standing.nodes.len(), standing)
-            || intent::leaves_a_zone(it, &all, standing)
-    };
+    let is_in_doubt = |it: &Record| follows_everywhere(it, it.nodes.as_ref(), standing.nodes.len(), standing);
     others.retain(|(it, _)| counts(it) && !is_in_doubt(it));
     let latest = others.iter().max_by_key(|(_, it)| it.name.sent_s)?.0.clone();
     let counted = own.into_iter().chain(others).map(|(it, _)| it.clone()).collect();

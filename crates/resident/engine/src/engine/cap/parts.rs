@@ -42,13 +42,12 @@ pub fn shapes(info: &Info) -> Vec<Shape> {
 }
 
 /// The nodes of each block, if it draws its area.
-pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<Option<Nodes>>, Problem> {
+pub fn locate(region: &Region, infos: &[Info]) -> Result<Vec<Option<Nodes>>, Problem> {
     let mut areas: Vec<Option<Nodes>> = Vec::new();
     for info in infos {
         // Each language repeats the outline.
         let twin = infos.iter().zip(&areas).find(|(other, _)| other.shapes == info.shapes);
         areas.push(match twin {
-            _ if everywhere => Some(region.warnable().collect()),
             Some((_, nodes)) => nodes.clone(),
             None if info.shapes.is_empty() => None,
             None => Some(area::nodes_in(region, &shapes(info))?),

@@ -4,13 +4,31 @@ use harbor_alert::{LONGEST_LIFETIME, Nodes};
 use harbor_cap::Message;
 
 use super::history::{History, Record};
+use super::opening::File;
 use super::parts;
 use super::steps::{Standing, Steps};
 use super::times::Times;
 use crate::api::{Cause, Problem};
 use crate::engine::area;
 
-pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
+pub fn why_no_steps(File { message, record, times, .. }: &File, history: &History, steps: &Steps) -> Problem {
+    let cancellation = Some(record.message()).filter(|it| it.is_cancellation && it.nodes.is_none());
+    let has_other_zones = |(standing, _): &&(Standing, usize)| {
+        let warning = |it| history.incident(it).member(standing.file()?);
+        cancellation.iter().any(|it| warning(it).is_some_and(|warning| warning.has_zone_beyond(&[it])))
+    };
+    if let Some(lack) = what_is_lacking(record, history, steps) {
+        Problem::new(Cause::NotFound, format_args!("the file cancels nothing: {lack}"))
+    } else if let Some(thread) = steps.staying.iter().find(has_other_zones).map(|(it, _)| it.alert.thread) {
+        Problem::invalid(format_args!(
+            "it names other zones than alert {thread} has, and draws none, so that alert stays; to cancel it in all of them, apply the file to the whole region"
+        ))
+    } else {
+        why_no_warning(times.now_s, message, record)
+    }
+}
+
+fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
     let left_s = message.infos.iter().map(|info| parts::left_s(now_s, info)).max().unwrap_or(0);
     if message.is_cancellation && record.nodes.is_some() {
         Problem::new(

@@ -39,7 +39,7 @@ fn ancestors(record: &Record, message: &Message, incident: &Incident, read: &[Re
 }
 
 /// Its dossier has the message, and any others of its incident that this app has read and has not `published`.
-pub fn of(record: &Record, history: &History, published: &[Message]) -> Source {
+pub fn of(record: &Record, history: &History, published: &[Message], is_overruled: bool) -> Source {
     let message = record.message();
     let incident = history.incident(&message);
     let others = history.read_of(&incident).into_iter().map(|(_, it)| it);
@@ -54,12 +54,17 @@ pub fn of(record: &Record, history: &History, published: &[Message]) -> Source {
         texts: record.texts,
         early_blocks: record.early_blocks.try_into().unwrap_or(u8::MAX),
     };
-    source.with(&Dossier { is_test: record.is_test, messages, ..Dossier::default() })
+    source.with(&Dossier { is_test: record.is_test, messages, is_overruled, ..Dossier::default() })
 }
 
-/// For a version that only narrows or cancels an alert, as the message with this `source` says.
-pub fn of_ending(ended: Option<Source>, source: &Source) -> Source {
-    let ended = ended.unwrap_or_default();
-    let is_by_hand = ended.dossier().is_some_and(|it| it.is_by_hand);
-    ended.with(&Dossier { is_by_hand, ..source.dossier().unwrap_or_default() })
+/// For a version that only narrows an alert, as the message with this `source` says.
+pub fn of_narrowing(narrowed: Option<Source>, source: &Source) -> Source {
+    let narrowed = narrowed.unwrap_or_default();
+    let Dossier { is_by_hand, is_overruled, .. } = narrowed.dossier().unwrap_or_default();
+    narrowed.with(&Dossier { is_by_hand, is_overruled, ..source.dossier().unwrap_or_default() })
+}
+
+/// The same for one that cancels it, which is the file's doing, even if the words that it ends are an alerter's.
+pub fn of_cancellation(ended: Option<Source>, source: &Source) -> Source {
+    ended.unwrap_or_default().with(&source.dossier().unwrap_or_default())
 }

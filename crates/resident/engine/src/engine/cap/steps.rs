@@ -50,6 +50,10 @@ impl Standing {
         self.source()?.file()
     }
 
+    pub fn is_by_hand(&self) -> bool {
+        self.signed.dossier().is_some_and(|it| it.is_by_hand)
+    }
+
     /// What a record keeps of having been applied to it.
     pub fn mark(&self) -> Option<(u32, Id)> {
         Some((self.signed.line.begun_s, self.file()?.id))

@@ -4,11 +4,11 @@
 //! before its file does, and readers' clocks end it when the file says. Where that is not enough to give the right
 //! alerts at every time that it may be, the alerter is asked.
 
+use harbor_alert::Nodes;
 use harbor_bundle::Instant;
 use harbor_cap::{Info, Message};
 
 use super::parts;
-use crate::api::Problem;
 use crate::engine::{Engine, Region};
 
 /// The clocks of the tool that wrote a file and of this device may differ by this much.
@@ -101,20 +101,19 @@ impl Doubt {
         region: &Region,
         message: &Message,
         blocks: &[Info],
-        everywhere: bool,
-    ) -> Result<Option<[i64; 2]>, Problem> {
+        areas: &[Option<Nodes>],
+    ) -> Option<[i64; 2]> {
         let [early_s, late_s] = self.span_s;
         // One that had expired as it was sent needs no clock for that.
         let is_all_clear = self.is_alone && parts::has_expired(early_s + CLOCK_SLACK_S, blocks);
         if message.is_cancellation || is_all_clear || late_s - early_s <= CLOCK_SLACK_S {
-            return Ok(None);
+            return None;
         }
-        let areas = parts::locate(region, blocks, everywhere)?;
         let lasts = |info: &Info| parts::left_s(late_s, info) > 0;
         let differs_at = |node| {
             let here = blocks
                 .iter()
-                .zip(&areas)
+                .zip(areas)
                 .filter(|(_, area)| area.as_ref().is_none_or(|it| it.contains(&node)));
             let live = here.map(|(info, _)| info).filter(|info| parts::left_s(early_s, info) > 0);
             let begins = live.clone().any(|info| {
@@ -131,6 +130,6 @@ impl Doubt {
             };
             begins || !live.clone().all(is_said_on) && !is_ended_by_readers
         };
-        Ok(region.warnable().any(differs_at).then_some(self.span_s))
+        region.warnable().any(differs_at).then_some(self.span_s)
     }
 }
