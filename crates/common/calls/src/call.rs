@@ -224,6 +224,11 @@ impl Call {
         Digest::of(self)
     }
 
+    /// Its words, marks and replies.
+    pub fn content(&self) -> Self {
+        Self { words: self.words.clone(), replies: self.replies.clone(), ..Self::default() }
+    }
+
     pub(crate) fn content_digest(&self) -> Digest {
         Digest::of(&(&self.words, &self.replies))
     }

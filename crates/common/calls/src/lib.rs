@@ -5,6 +5,7 @@
 //! disk or a caller's words.
 
 mod call;
+pub mod letter;
 mod link;
 mod marks;
 mod moving;

@@ -134,9 +134,11 @@ impl<D: Disk> Node<D> {
         })
     }
 
-    /// Without them, the node gives its residents no passes, and takes only their signatures from abroad.
+    /// Without them, the node gives its residents no passes, takes only their signatures from abroad, and has no letters with
+    /// dispatchers there.
     pub fn set_keys(&mut self, keys: &harbor_region::NodeKeys) {
         self.whereabouts.passes.keys = Some(keys.clone());
+        self.apps.desks.set_keys(keys);
     }
 
     /// A connection's first packet opens it.

@@ -190,6 +190,7 @@ impl Apps {
                 }
                 visitors.into_iter().for_each(|(to, course)| give_to_visitor(cx, key, &mut held, to, course));
             }
+            held.visitors.iter().for_each(|&to| self.desks.note_given(cx, held.print, to));
             held.next_look = cx.now + (stay / 4).clamp(LOOK_GAPS[0], LOOK_GAPS[1]);
             self.calls.watch(key, held);
         }
@@ -215,12 +216,13 @@ impl Apps {
         !is_call || owners.peek().is_none() || owners.any(|desk| dispatcher(desk) == resident)
     }
 
-    /// A dispatcher here has these words. The desks that copies have gone on to must hear what becomes of them.
+    /// A dispatcher here has these words. Those whom copies have gone on to must hear what becomes of them.
     pub(super) fn note_copies_sent_on<D>(&mut self, cx: &Context<D>, call: &harbor_calls::Call) {
         let sealings = call.words.values().flat_map(|word| &word.sealed);
         let prints = BTreeSet::from_iter(sealings.map(|sealed| harbor_sync::print(sealed)));
         for held in self.calls.held.values().filter(|held| prints.contains(&held.print)) {
             held.sent_on.inspect(|(to, _)| self.desks.note_tried(cx, held.print, to.home));
+            held.visitors.iter().for_each(|&to| self.desks.note_given(cx, held.print, to));
         }
     }
 

@@ -33,6 +33,9 @@ const NEWS_SPREADS: Duration = Duration::from_secs(60);
 impl Apps {
     /// Deals with a bundle that is bound for this node.
     pub fn receive<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        if self.desks.take_letter(cx, key, entry.to).is_some() {
+            return;
+        }
         let claimants = claimants_of(cx, key, entry);
         let (keeper, stage) = (keeper(cx, entry), entry.course.stage);
         let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted) || can_go_again(cx, key, entry);

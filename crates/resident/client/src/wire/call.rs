@@ -14,7 +14,7 @@ use crate::{Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Spot};
 /// Comes before each form but a call.
 const PREFIX: u8 = 0xE0;
 const TO_CALLER: u8 = Call::TO_CALLER[1];
-const ACKNOWLEDGEMENT: u8 = 0x03;
+const ACKNOWLEDGEMENT: u8 = harbor_calls::letter::ACKNOWLEDGEMENT[1];
 const TO_DISPATCHER: u8 = 0x04;
 const ENROLMENT: u8 = 0x05;
 const ENROLLED: u8 = 0x06;

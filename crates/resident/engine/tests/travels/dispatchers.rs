@@ -123,3 +123,56 @@ fn every_dispatcher_at_a_hosts_shelter_gets_a_call_while_their_county_is_dark() 
     coast.mark(bob, Mark::Taken);
     assert_eq!(coast.stage(cai), Some(Stage::Taken));
 }
+
+/// Bea has no gateway, Bob has been where it says, and Ana has called in Bay. Returns Ana and Bob.
+fn call_with_both_off(bobs: usize) -> (Coast, usize, usize) {
+    let (mut coast, ana) = Coast::joined();
+    let bob = coast.appoint("Bob", &[BEA, ana]);
+    coast.go(BEA, None);
+    coast.go(bob, Some(bobs));
+    coast.go(bob, None);
+    coast.go(ana, Some(BAY));
+    coast.call(ana, WORDS);
+    coast.run_s(30);
+    (coast, ana, bob)
+}
+
+#[test]
+fn a_shift_that_starts_abroad_has_the_marks_of_the_one_before() {
+    for (mark, stage) in [(Mark::Taken, Stage::Taken), (Mark::Closed, Stage::Closed)] {
+        for bobs in [MOOR, BAY] {
+            let (mut coast, _, bob) = call_with_both_off(bobs);
+            coast.go(BEA, Some(BAY));
+            coast.mark(BEA, mark);
+            coast.go(BEA, None);
+            coast.go(bob, Some(MOOR));
+            let is_nothing_to_him = (mark, bobs) == (Mark::Closed, BAY);
+            assert_eq!(coast.stage(bob), (!is_nothing_to_him).then_some(stage), "{mark:?}, {bobs}");
+        }
+    }
+}
+
+#[test]
+fn a_call_that_nobody_takes_at_home_goes_to_a_dispatcher_abroad_and_her_take_comes_back() {
+    let (mut coast, ana, bob) = Coast::with_call(BAY, BAY);
+    coast.go(bob, Some(MOOR));
+    coast.run_s(40);
+    assert_eq!(coast.stage(bob), Some(Stage::Shown));
+    coast.mark(bob, Mark::Taken);
+    assert_eq!([BEA, ana].map(|who| coast.stage(who)), [Some(Stage::Taken); 2]);
+}
+
+#[test]
+fn a_close_and_a_reply_from_abroad_outlast_their_dispatchers_place_in_the_plan() {
+    for anas in [BAY, MOOR] {
+        let (mut coast, ana, bob) = Coast::with_call(MOOR, anas);
+        coast.reply(BEA, "A boat is coming");
+        coast.mark(BEA, Mark::Closed);
+        coast.go(BEA, None);
+        coast.sign(BAY, |plan| drop(plan.region.desks.remove(0)));
+        [ana, bob].into_iter().for_each(|who| coast.hand_plan(who, BAY));
+        coast.go(bob, Some(BAY));
+        assert_eq!(coast.stage(bob), Some(Stage::Closed));
+        assert!(coast.has(bob, "A boat is coming"));
+    }
+}

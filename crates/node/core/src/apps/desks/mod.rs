@@ -4,7 +4,9 @@
 //! with it, and `peers` the other gateways and the mirror, with `overdue`. `moving` finds a person for each call that needs one, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
 //! `kin` brings together those that may be parts of one, `carried` puts them on a USB stick, and `round` sends them through a neighbour.
+//! `abroad` does by mail for a dispatcher in another county what `staff` does for one who is here.
 
+mod abroad;
 mod callers;
 mod carried;
 mod earlier;
@@ -23,12 +25,13 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_bundle::app::ToApp;
 use harbor_calls::{Call, Name, Stop};
-use harbor_region::{Desk, NodeId};
+use harbor_region::{Desk, NodeId, NodeKeys};
 use harbor_store::{Disk, Key, Mark};
 
 use super::Apps;
 use super::calls::{dispatcher, has_left_island};
 use crate::context::Context;
+use abroad::Abroad;
 use callers::Callers;
 use peers::Peers;
 pub(super) use peers::is_about_move;
@@ -45,6 +48,7 @@ pub struct Desks {
     peers: Peers,
     callers: Callers,
     round: Round,
+    abroad: Abroad,
     /// Where the plan's dispatchers were known to work at the last look.
     places: BTreeSet<Stop>,
     has_new_plan: bool,
@@ -60,11 +64,16 @@ impl Desks {
             peers: Peers::default(),
             callers: Callers::default(),
             round: Round::default(),
+            abroad: Abroad::default(),
             places: BTreeSet::new(),
             has_new_plan: false,
             last_look: now,
             next_look: None,
         }
+    }
+
+    pub fn set_keys(&mut self, keys: &NodeKeys) {
+        self.abroad.keys = Some(keys.clone());
     }
 
     /// Takes up a record at the start. False if it is none of these.
@@ -139,7 +148,10 @@ impl Desks {
                 self.table.touch_all();
             }
             self.table.forget_old(cx);
-            self.next_look = self.find_people(cx).into_iter().chain(self.send_round(cx)).min();
+            self.next_look = [self.find_people(cx), self.send_round(cx), self.write_abroad(cx)]
+                .into_iter()
+                .flatten()
+                .min();
             self.peers.entrust(cx, &self.table);
         }
         while let Some(name) = self.table.poll_touched() {
@@ -150,6 +162,7 @@ impl Desks {
         }
         self.table.save(cx);
         self.peers.send(cx, &self.table);
+        self.acknowledge_letters(cx);
     }
 
     /// A desk's calls are at its home, and wherever its dispatchers work. A mirror sees to that for a gateway that it has lost.

@@ -19,7 +19,7 @@ pub const DARK_TIME: Duration = Duration::from_secs(120);
 /// After a takeover, or a gateway's return, for the others to say if a call has been closed.
 pub const CHECK_TIME: Duration = Duration::from_secs(3);
 /// Between looks for a desk, for a call that has been to all that had a route.
-const RETRY_TIME: Duration = Duration::from_secs(10);
+pub const RETRY_TIME: Duration = Duration::from_secs(10);
 /// A keeper may have lost a call unnoticed, or may lie. So one that is untaken for this long goes to a further desk anyhow.
 const LONGEST_TRUST: Duration = Duration::from_secs(3600);
 

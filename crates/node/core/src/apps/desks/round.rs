@@ -16,7 +16,7 @@ use crate::border::may_be_in_other_part;
 use crate::context::Context;
 
 /// A call that has not changed goes again after each of these.
-const REPEATS: [Duration; 4] = [
+pub const REPEATS: [Duration; 4] = [
     Duration::from_secs(300),
     Duration::from_secs(1200),
     Duration::from_secs(4800),

@@ -158,6 +158,11 @@ impl Table {
         self.entries.get(self.by_word.get(&name).unwrap_or(&name))
     }
 
+    /// That of the call which [`Self::get`] finds.
+    pub fn name_of(&self, name: Name) -> Option<Name> {
+        Some(*self.by_word.get(&name).unwrap_or(&name)).filter(|name| self.entries.contains_key(name))
+    }
+
     pub fn exactly(&self, name: Name) -> Option<&Entry> {
         self.entries.get(&name)
     }

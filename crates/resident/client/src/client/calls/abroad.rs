@@ -1,24 +1,23 @@
 //! A dispatcher in another county, where no gateway keeps her calls. Letters keep her copy of a call like the others.
 //!
-//! She says in the call that she is abroad. From then on she writes each change to every other dispatcher, and each app
-//! that has the call writes every change to her. A letter is a [`Row`], and is answered as one between gateways is.
+//! She writes each change to her home's gateway, which sends her the calls that she should have. That gateway may be what she
+//! has fled from, so she also says in the call that she is abroad, and writes to every other dispatcher. Each app that has the
+//! call then writes every change to her. A letter is a [`Row`], and is answered as one between gateways is.
 //! No gateway there can move a call on, so she leaves each word with the nodes, which seek a desk until it is marked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_bundle::{Instant, Kind};
-use harbor_calls::{Call, Digest, Extent, Initials, MOST_LISTED, Name, Row, Word, initials};
-use harbor_region::Desk;
+use harbor_bundle::{Instant, Kind, Mailbox};
+use harbor_calls::letter::{FromHome, News, Seal, ToHome, heading};
+use harbor_calls::{Call, Digest, Extent, Initials, MOST_LISTED, Name, Row, Source, Word, initials};
+use harbor_region::{Desk, NodeId};
 
-use super::Client;
+use super::desk::DOUBT_TIME;
 use super::table::{Cause, Kept};
+use super::{Client, Stop, earlier_by};
+use crate::state::Doubted;
 use crate::wire::{Remark, ToDispatcher};
-use crate::{Error, Mark, Storage};
-
-/// Its words, marks and replies.
-fn content_of(call: &Call) -> Call {
-    Call { words: call.words.clone(), replies: call.replies.clone(), ..Call::default() }
-}
+use crate::{Discard, Error, Mark, Storage};
 
 fn has_words(call: &Call) -> bool {
     call.words.values().any(|word| !word.sealed.is_empty())
@@ -92,9 +91,10 @@ impl<S: Storage> Client<S> {
         let Some(plan) = self.plan.clone().filter(|_| self.is_abroad()) else { return Ok(()) };
         if !std::mem::replace(&mut self.calls.sync.has_listed, true) {
             let open = self.live_calls()?.into_iter().rev().filter(|it| it.call.is_open(&plan));
-            let list = ToDispatcher::Lists(
-                open.take(MOST_LISTED).map(|it| (it.name, content_of(&it.call).digest())).collect(),
-            );
+            let listed =
+                Vec::from_iter(open.take(MOST_LISTED).map(|it| (it.name, it.call.content().digest())));
+            self.write_home(now, News::Lists(listed.clone()));
+            let list = ToDispatcher::Lists(listed);
             for desk in Vec::from_iter(self.other_dispatchers().cloned()) {
                 self.write_to_dispatcher(now, &desk, Kind::Normal, &list);
             }
@@ -120,12 +120,12 @@ impl<S: Storage> Client<S> {
                 self.crossings(&call).contains_key(&her)
                     || call.words.values().any(|it| it.marks().holders().any(|by| by == her))
             };
-            let ours = content_of(&call);
+            let ours = call.content();
             if listed
                 .get(&name)
                 .map_or_else(|| call.is_open(&plan) && is_hers(), |&hers| hers != ours.digest())
             {
-                self.write_part(now, from, (name, &call), ours, Extent::Whole);
+                self.write_part(now, Some(from), (name, &call), ours, Extent::Whole);
             }
         }
         Ok(())
@@ -163,7 +163,7 @@ impl<S: Storage> Client<S> {
 
     /// Writes what a call has beyond `known` to those whom no gateway tells.
     pub(super) fn write_news(&mut self, now: Instant, Kept { name, call, .. }: &Kept, known: &Call) {
-        let mut news = content_of(&call.beyond(known));
+        let mut news = call.beyond(known).content();
         if news.is_empty() || !has_words(call) {
             return;
         }
@@ -176,21 +176,53 @@ impl<S: Storage> Client<S> {
         let is_untold = |desk: &&Desk| {
             self.is_abroad() || crossings.get(&initials(&desk.key)).copied().is_some_and(is_out)
         };
-        for desk in Vec::from_iter(self.other_dispatchers().filter(is_untold).cloned()) {
-            self.write_part(
-                now,
-                &desk,
-                (*name, call),
-                news.clone(),
-                Extent::Change(content_of(call).digest()),
-            );
+        let desks = Vec::from_iter(self.other_dispatchers().filter(is_untold).cloned());
+        for to in desks.iter().map(Some).chain(self.is_abroad().then_some(None)) {
+            self.write_part(now, to, (*name, call), news.clone(), Extent::Change(call.content().digest()));
         }
     }
 
+    fn seal_with(&self, gateway: NodeId) -> Option<Seal> {
+        Some(Seal::at_desk(&self.identity.signing, self.plan.as_ref()?.key(gateway)?))
+    }
+
+    fn write_home(&mut self, now: Instant, news: News) {
+        let home = self.own_desk();
+        let Some(seal) = self.seal_with(home) else { return };
+        let proof = self.random.draw().tag(b"proof", &[]);
+        let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &ToHome { proof, news });
+        let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
+        self.send_until(now, proof, envelope, None);
+    }
+
+    /// Any gateway of her county may write. Only that of her home is trusted as one that she is attached to would be.
+    pub(super) fn receive_from_home(&mut self, now: Instant, whole: &[u8]) -> Result<(), Stop> {
+        let &[_, _, high, low] = whole.first_chunk().ok_or(Discard::Malformed)?;
+        let gateway = NodeId::numbered(u16::from_be_bytes([high, low]));
+        let letter = self.seal_with(gateway).filter(|_| self.is_dispatcher()).and_then(|it| it.open(whole));
+        let (FromHome { name, call, .. }, plan) = letter.zip(self.plan.clone()).ok_or(Discard::Unopened)?;
+        // Letters that have waited for her come together, and a later one may settle a word.
+        for (&name, word) in call.words.iter().filter(|(_, word)| word.mark(&plan) == Mark::New) {
+            if let Some(opened) = self.open_word(name, word)
+                && self.kept_word(name)?.is_none()
+            {
+                let sent = earlier_by(now, self.age_of_word(now, name, word, &opened, Cause::Letter));
+                let (answer, until) = (Kind::UrgentReceipt, now + DOUBT_TIME);
+                self.calls.sync.doubted.insert(name, Doubted { sent, answer, until, is_from_afar: true });
+            }
+        }
+        if gateway == self.own_desk() {
+            return Ok(self.hear_part(now, None, name, Row { part: call, extent: Extent::Whole })?);
+        }
+        let part = self.kept(self.call_for(name, None)?)?.call.screen(call, &plan, Source::OtherGateway);
+        Ok(self.join_part(now, name, part)?)
+    }
+
+    /// To a dispatcher, or else to her own home's gateway.
     fn write_part(
         &mut self,
         now: Instant,
-        to: &Desk,
+        to: Option<&Desk>,
         (name, whole): (Name, &Call),
         mut part: Call,
         extent: Extent,
@@ -201,14 +233,23 @@ impl<S: Storage> Client<S> {
         }
         let kind = if part.words.is_empty() { Kind::Normal } else { Kind::Emergency };
         let row = Row { part: part.abbreviated(&plan), extent };
-        self.write_to_dispatcher(now, to, kind, &ToDispatcher::Part(name, row));
+        match to {
+            Some(desk) => self.write_to_dispatcher(now, desk, kind, &ToDispatcher::Part(name, row)),
+            None => self.write_home(now, News::Part(name, row)),
+        }
     }
 
-    pub(super) fn hear_part(&mut self, now: Instant, from: &Desk, name: Name, row: Row) -> Result<(), Error> {
+    pub(super) fn hear_part(
+        &mut self,
+        now: Instant,
+        from: Option<&Desk>,
+        name: Name,
+        row: Row,
+    ) -> Result<(), Error> {
         let (Row { part: theirs, extent }, Some(plan)) = (row, self.plan.clone()) else { return Ok(()) };
         self.join_part(now, name, theirs.clone())?;
         let Kept { name, call, .. } = self.kept(self.call_for(name, None)?)?;
-        let ours = content_of(&call);
+        let ours = call.content();
         match extent {
             Extent::Change(digest) if has_words(&ours) && digest != ours.digest() => {
                 self.write_part(now, from, (name, &call), ours, Extent::Whole)

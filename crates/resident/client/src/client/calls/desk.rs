@@ -34,7 +34,7 @@ const AGE_ERROR: Duration = Duration::from_secs(5);
 const COMPANY_TIME: Duration = Duration::from_secs(12);
 
 /// Time for a gateway to hear over IP that another desk has dealt with a word, which then sounds no alarm here.
-const DOUBT_TIME: Duration = Duration::from_millis(500);
+pub(super) const DOUBT_TIME: Duration = Duration::from_millis(500);
 
 /// An authentic word.
 pub(super) struct Opened {

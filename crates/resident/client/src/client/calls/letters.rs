@@ -1,6 +1,6 @@
 //! Letters: envelopes about calls that must arrive, and so are submitted until they are acknowledged.
 //!
-//! Each is harmless to repeat, so none has a number. An acknowledgement is a keyed hash of the letter.
+//! Each is harmless to repeat, so none has a number. An acknowledgement is a keyed hash of the letter, or from a gateway a secret that was in it.
 
 use std::time::Duration;
 
@@ -33,7 +33,17 @@ impl<S: Storage> Client<S> {
         secret: &Secret,
         label: Option<MessageId>,
     ) -> u64 {
-        let proof = proof_of(secret, &envelope);
+        self.send_until(now, proof_of(secret, &envelope), envelope, label)
+    }
+
+    /// The same, for one whose acknowledgement has this proof.
+    pub(super) fn send_until(
+        &mut self,
+        now: Instant,
+        proof: [u8; 16],
+        envelope: Envelope,
+        label: Option<MessageId>,
+    ) -> u64 {
         let sent = self.readings(now).counted;
         self.keep_letter(now, Letter { proof, envelope, sent, label, is_saved: false, has_left: false });
         row_of(proof)

@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Delivery, Outlook, ToNode};
 use harbor_bundle::{BundleId, Call, Instant, Mailbox};
+use harbor_calls::letter::FromHome;
 use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
@@ -151,6 +152,9 @@ impl<S: Storage> Client<S> {
     ) -> Option<Result<(), Stop>> {
         if let Some(call) = Call::of(&delivery.envelope) {
             return Some(self.receive_call(now, delivery, &call));
+        }
+        if delivery.envelope.sealed.starts_with(&FromHome::FORM) {
+            return Some(self.receive_from_home(now, &delivery.envelope.sealed));
         }
         let (whole, mut rest) = (&delivery.envelope.sealed[..], &delivery.envelope.sealed[..]);
         let header = CallHeader::take_letter(&mut rest)?;

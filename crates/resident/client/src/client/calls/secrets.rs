@@ -1,6 +1,7 @@
 //! The secrets with which a dispatcher opens calls: those that the plan gives, and those of a lost operator's key. A
 //! newcomer gets the latter in a letter from each other dispatcher.
 
+use bytes::Bytes;
 use harbor_bundle::app::ToNode;
 use harbor_bundle::{Envelope, Instant, Kind, Mailbox, ResidentKey};
 use harbor_region::{Desk, Plan};
@@ -72,16 +73,20 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    /// A letter that is too long for its kind goes as the first that it fits.
     pub(super) fn write_to_dispatcher(&mut self, now: Instant, desk: &Desk, kind: Kind, word: &ToDispatcher) {
         let Some(pair) = pair_secret(&self.identity, &ResidentKey(desk.key)) else { return };
         let header = CallHeader::ToDispatcher(self.card().mailbox().hint).encode();
         let sealed = key_between(&pair, &self.card().key.0).seal_loose(&header, 0, &wire::encode(word));
+        let envelope = self.dispatch(Mailbox::of(desk), kind, sealed);
+        self.send_letter(now, envelope, &pair, None);
+    }
+
+    /// A letter that is too long for its kind goes as the first that it fits.
+    pub(super) fn dispatch(&mut self, to: Mailbox, kind: Kind, sealed: Bytes) -> Envelope {
         self.stats.spend(Purpose::Dispatch, sealed.len());
         let fits = |kind: &Kind| sealed.len() <= kind.largest_sealed_bytes();
         let kind = [kind, Kind::Normal].into_iter().find(fits).unwrap_or(Kind::Bulk);
-        let envelope = Envelope { to: Mailbox::of(desk), kind, lifetime: self.call_lifetime(), sealed };
-        self.send_letter(now, envelope, &pair, None);
+        Envelope { to, kind, lifetime: self.call_lifetime(), sealed }
     }
 
     /// With the secret that the two share. Only a dispatcher whom the present plan lists is heard.
@@ -111,7 +116,7 @@ impl<S: Storage> Client<S> {
         };
         match word {
             ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
-            ToDispatcher::Part(name, row) => self.hear_part(arrived.now, &desk, name, row)?,
+            ToDispatcher::Part(name, row) => self.hear_part(arrived.now, Some(&desk), name, row)?,
             ToDispatcher::Lists(listed) => self.hear_list(arrived.now, &desk, &listed)?,
             earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
         }
