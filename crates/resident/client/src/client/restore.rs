@@ -1,5 +1,7 @@
 //! Carrying on when either app has gone back in time. No message changes its number, its mark or its place for that.
 
+use std::time::Duration;
+
 use harbor_bundle::{Class, Instant};
 
 use super::Client;
@@ -12,13 +14,13 @@ impl<S: Storage> Client<S> {
     /// recover, but what is written to this one may open only once receipts have been overdue for a while.
     pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
         self.withhold_waiting_calls(|_| true)?;
-        self.moved_in(now)
+        self.moved_in(now, Duration::MAX)
     }
 
     /// The same, if the other copy stopped as it made the backup. Its waiting calls go on from here, unless
-    /// they are so old that the backup has more likely been opened before.
-    pub fn moved_in(&mut self, now: Instant) -> Result<(), Error> {
-        self.withhold_old_calls(now)?;
+    /// they and the backup are so old that it has more likely been opened before.
+    pub fn moved_in(&mut self, now: Instant, backups_age: Duration) -> Result<(), Error> {
+        self.withhold_old_calls(now, backups_age)?;
         self.profile.is_displaced = false;
         // What a gateway confirmed was another device's clock.
         self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);

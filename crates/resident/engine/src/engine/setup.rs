@@ -1,5 +1,7 @@
 //! Starting the client: from the store, with a new identity, or from a backup.
 
+use std::time::Duration;
+
 use harbor_client::{Client, Identity, LONGEST_NAME_BYTES};
 
 use harbor_region::PlanError;
@@ -10,13 +12,11 @@ use crate::store::{Profile, Run, Store};
 
 impl Engine {
     pub(super) fn load(&mut self) -> Result<(), Problem> {
-        self.load_as(Client::restored_from_backup)
+        self.load_as(None)
     }
 
-    fn load_as(
-        &mut self,
-        resume_restored: fn(&mut Client<Store>, harbor_bundle::Instant) -> Result<(), harbor_client::Error>,
-    ) -> Result<(), Problem> {
+    /// With the age of the backup, if this is a move.
+    fn load_as(&mut self, moved: Option<Duration>) -> Result<(), Problem> {
         let Profile { plan, identity, name, is_restored, is_walk_up, is_moved_out, shares_name, gives_name } =
             self.store.profile()?;
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
@@ -29,7 +29,10 @@ impl Engine {
                 Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
             self.now = client.read_clocks(self.reading);
             if is_restored {
-                resume_restored(&mut client, self.now)?;
+                match moved {
+                    Some(age) => client.moved_in(self.now, age)?,
+                    None => client.restored_from_backup(self.now)?,
+                }
                 client.drive(self.now)?;
                 self.store.finish_restore()?;
             }
@@ -136,9 +139,9 @@ impl Engine {
         {
             backup.set_plan(&ours)?;
         }
-        let is_move = backup.profile()?.is_moved_out;
+        let moved = backup.profile()?.is_moved_out.then(|| self.age_of_move(&backup));
         self.store.restore(&backup)?;
-        self.load_as(if is_move { Client::moved_in } else { Client::restored_from_backup })
+        self.load_as(moved)
     }
 
     fn chosen_region(&self) -> Result<&Region, Problem> {

@@ -1,10 +1,17 @@
 //! Whoever serves a walk-up page can read it. So no private text goes to or from an identity that was made
 //! there until its sender has agreed, and such an identity can move to a safer app.
 
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+
 use super::Engine;
 use crate::api::{Consent, Party, Problem};
 use crate::party;
-use crate::store::Known;
+use crate::store::{Known, Store};
+
+/// The memo with the Unix time in seconds of the latest move. Its number is the format's version.
+const MOVED_AT: &str = "moved.1";
 
 impl Engine {
     pub(super) fn consent(&self, known: &Known) -> Result<Consent, Problem> {
@@ -53,6 +60,8 @@ impl Engine {
     /// The app steps back in the same step, so that all it has ever confirmed is in the backup, and the rest waits with
     /// the nodes for the new one.
     pub(super) fn move_out(&mut self, passphrase: &str) -> Result<Vec<u8>, Problem> {
+        // A device with no room for the date must still be able to move.
+        _ = self.store.set_own_memo(MOVED_AT, &(self.reading.wall - Instant::ZERO).as_secs().to_string());
         let backup = self.store.last_backup(passphrase)?;
         let (now, (client, _)) = (self.now, self.resident()?);
         client.step_back();
@@ -60,6 +69,13 @@ impl Engine {
         self.store.set_moved_out(true)?;
         self.is_moved_out = true;
         Ok(backup)
+    }
+
+    /// One that has no date, as none had up to 0.5.0, may be of any age.
+    pub(super) fn age_of_move(&self, backup: &Store) -> Duration {
+        let unix_s = backup.memos_from(MOVED_AT).ok().and_then(|memos| memos.first()?.1.parse().ok());
+        let wall = self.reading.wall - Instant::ZERO;
+        unix_s.map_or(Duration::MAX, |unix_s| wall.saturating_sub(Duration::from_secs(unix_s)))
     }
 
     /// Call before the resident changes what a backup holds. This copy may then be erased only after another.

@@ -357,3 +357,26 @@ fn a_restored_caller_has_every_word_and_mark_of_a_long_call() {
     let lines = county.own_lines(ana).into_iter().map(|line| (line.text.unwrap(), line.call.unwrap().stage));
     assert_eq!(Vec::from_iter(lines), Vec::from_iter(words.into_iter().map(|words| (words, Stage::Closed))));
 }
+
+#[test]
+fn only_an_old_move_withholds_a_call_that_has_waited_for_days() {
+    let days = std::time::Duration::from_secs(4 * 86_400);
+    for is_fresh in [true, false] {
+        let (mut county, [maria, _, _, ana]) = County::staffed();
+        county.leave(ana);
+        county.call(ana, "help");
+        let wait = |county: &mut County| {
+            county.stop(ana);
+            county.apps[ana].wall_ahead = days;
+            county.open(ana);
+        };
+        is_fresh.then(|| wait(&mut county));
+        let move_out = harbor_engine::api::Command::MoveOut { passphrase: "correct horse".into() };
+        let backup = county.ask(ana, move_out).unwrap();
+        (!is_fresh).then(|| wait(&mut county));
+        county.restore(ana, backup);
+        county.start(ana);
+        county.run_s(5);
+        assert_eq!(county.log(maria).len(), usize::from(is_fresh));
+    }
+}

@@ -173,8 +173,16 @@ impl<S: Storage> Client<S> {
         );
     }
 
-    pub(in crate::client) fn withhold_old_calls(&mut self, now: Instant) -> Result<(), Error> {
-        let old = self.calls.own.values().filter(|it| it.age(now, self.wall(now)) >= Draft::DEFAULT_LIFETIME);
+    pub(in crate::client) fn withhold_old_calls(
+        &mut self,
+        now: Instant,
+        backups_age: Duration,
+    ) -> Result<(), Error> {
+        let old = self
+            .calls
+            .own
+            .values()
+            .filter(|it| it.age(now, self.wall(now)).min(backups_age) >= Draft::DEFAULT_LIFETIME);
         let old = Vec::from_iter(old.map(|it| it.draft.id));
         self.withhold_waiting_calls(|id| old.contains(&id))
     }
