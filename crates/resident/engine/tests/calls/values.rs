@@ -102,8 +102,11 @@ impl Shift {
                             let hers = self.words.iter().filter(|(_, it)| it.as_deref() == Some(name));
                             for (words, _) in hers {
                                 let has_name = |&who: &usize| {
+                                    let was_running = county.is_running(who);
                                     county.open(who);
-                                    county.shown(who, words).is_some_and(|it| it.call.unwrap().name.is_some())
+                                    let shown = county.shown(who, words);
+                                    (!was_running).then(|| county.stop(who));
+                                    shown.is_some_and(|it| it.call.unwrap().name.is_some())
                                 };
                                 let is_named = self.dispatchers.iter().any(has_name);
                                 self.withdrawn.extend((!is_named).then(|| words.clone()));
