@@ -259,6 +259,11 @@ pub enum CallEvent {
     ReplyExpired {
         label: MessageId,
     },
+    /// The plan no longer lists its dispatcher, and no node had saved it. One may have had it all the same if it `has_left`.
+    ReplyRefused {
+        label: MessageId,
+        has_left: bool,
+    },
     /// The caller's app has stored it.
     ReplyDelivered {
         label: MessageId,

@@ -50,6 +50,8 @@ pub struct Calls {
     pub live: BTreeSet<u64>,
     /// All of [`Table::Reply`].
     pub replies: BTreeMap<u64, Reply>,
+    /// Replies that no node has saved wait for this attachment's word on the desks, which comes behind any newer plan.
+    pub holds_replies: bool,
     pub sync: Syncing,
     pub has_earlier_records: bool,
     /// This attachment has yet to be told of the resident's own calls that nobody has taken.

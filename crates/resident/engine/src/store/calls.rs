@@ -13,7 +13,7 @@ use harbor_region::NodeId;
 use super::events::Place as Line;
 use super::order::PLACE;
 use super::{Revisions, Spelt, Store};
-use crate::api::{Call, Label, Mark, Message, Place, Stage, State};
+use crate::api::{Call, Label, Mark, Message, Place, Refusal, Stage, State};
 use crate::{party, places};
 
 /// Two words of one moment may be dated this far apart.
@@ -137,6 +137,11 @@ impl Store {
             &CallEvent::ReplyPlaced { line, pos } => self.give_position(line, pos),
             CallEvent::ReplySaved { label } => self.advance(*label, State::Saved, None, revisions),
             CallEvent::ReplyExpired { label } => self.advance(*label, State::Expired, None, revisions),
+            &CallEvent::ReplyRefused { label, has_left: may_have_gone } => {
+                let reason = "this device is no longer listed as a dispatcher’s".into();
+                let refusal = Refusal { reason, retry_at_ms: None, largest_bytes: None, may_have_gone };
+                self.advance(label, State::Refused, Some(refusal), revisions)
+            }
             CallEvent::ReplyDelivered { label } => self.advance(*label, State::Delivered, None, revisions),
         }
     }

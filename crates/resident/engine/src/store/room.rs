@@ -80,6 +80,7 @@ impl Need {
                 | CallEvent::ReplySaved { .. }
                 | CallEvent::ReplyDelivered { .. }
                 | CallEvent::ReplyExpired { .. }
+                | CallEvent::ReplyRefused { .. }
                 | CallEvent::ReplyMissing { .. }
                 | CallEvent::ReplyOverdue { .. },
             ) => Some(Self::Answer),

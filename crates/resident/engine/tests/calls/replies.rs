@@ -223,3 +223,21 @@ fn a_reply_that_was_read_under_version_5_stays_above_those_that_waited() {
     county.run_s(5);
     assert_eq!(county.replies(ana), ["stay", "no boat", "walk"]);
 }
+
+#[test]
+fn a_reply_that_has_waited_goes_only_if_its_gateways_plan_still_lists_its_dispatcher() {
+    for is_listed in [true, false] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.call(ana, "help");
+        county.leave(maria);
+        county.revoke(if is_listed { pat } else { maria });
+        let reply = county.reply(maria, "help", "a boat comes");
+        county.start(maria);
+        county.run_s(5);
+        let hers: Vec<Message> =
+            county.ask(maria, Command::Messages { contact: reply.contact, before: None }).unwrap();
+        let state = if is_listed { State::Delivered } else { State::Refused };
+        assert_eq!(hers.last().map(|line| line.state), Some(state));
+        assert_eq!([county.replies(ana).len(), states(&mut county, dev).len()], [usize::from(is_listed); 2]);
+    }
+}

@@ -59,6 +59,9 @@ impl<S: Storage> Client<S> {
     }
 
     fn submit_letter(&mut self, now: Instant, row: u64, mut letter: Letter) {
+        if self.calls.holds_replies && letter.label.is_some() && !letter.is_saved {
+            return;
+        }
         if letter.label.is_some() && self.link.is_attached() && !std::mem::replace(&mut letter.has_left, true)
         {
             self.records.put(Table::Letter, row, &letter);

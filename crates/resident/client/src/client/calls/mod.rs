@@ -100,6 +100,7 @@ impl<S: Storage> Client<S> {
         self.ask_desk_for_calls();
         self.welcome_dispatchers(now)?;
         self.upgrade_desk(now)?;
+        self.refuse_replies_if_unlisted()?;
         self.review_table(now)
     }
 
@@ -182,11 +183,13 @@ impl<S: Storage> Client<S> {
         if let Some(desk) = desk.or_else(|| self.desks().first().map(Mailbox::of)) {
             self.seal_calls(now, desk)?;
         }
+        self.release_replies(now)?;
         self.enrol_if_cheap(now, outlook)
     }
 
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.calls.must_leave_untaken = !self.calls.own.is_empty();
+        self.hold_replies()?;
         self.resume_syncing(now)?;
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.calls.letters.iter().map(|&(_, row)| row).collect())?;

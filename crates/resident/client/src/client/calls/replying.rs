@@ -4,6 +4,7 @@
 //! hold their places, with no count that a restore at either end could upset. It joins its call once a node has it, as
 //! until then it can be taken back. One that a node may have joins it as cancelled.
 
+use harbor_bundle::app::ToNode;
 use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
@@ -111,7 +112,7 @@ impl<S: Storage> Client<S> {
 
     /// A reply that was waiting in a backup may have been sent or cancelled since.
     pub(super) fn withhold_replies(&mut self) -> Result<(), Error> {
-        for (row, Letter { label, .. }) in self.reply_letters()?.into_iter().filter(|(_, it)| !it.is_saved) {
+        for (row, Letter { label, .. }) in self.unsaved_replies()? {
             // A line from an earlier release has yet to get the position by which its call would know it.
             if let Some((Reply { word, nonce, words, .. }, label)) =
                 self.calls.replies.get(&row).cloned().zip(label)
@@ -128,6 +129,39 @@ impl<S: Storage> Client<S> {
             self.stop_submitting(row)?;
         }
         Ok(())
+    }
+
+    /// Call as an attachment begins. No desk would have a line for a reply from one whom its gateway's plan has dropped.
+    pub(super) fn hold_replies(&mut self) -> Result<(), Error> {
+        self.calls.holds_replies = !self.unsaved_replies()?.is_empty();
+        if self.calls.holds_replies {
+            self.tell_node(ToNode::AskDesk);
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_replies(&mut self, now: Instant) -> Result<(), Error> {
+        if std::mem::take(&mut self.calls.holds_replies) {
+            self.resubmit_letters(now, self.unsaved_replies()?.into_iter().map(|(row, _)| row).collect())?;
+        }
+        Ok(())
+    }
+
+    /// Call with each plan.
+    pub(super) fn refuse_replies_if_unlisted(&mut self) -> Result<(), Error> {
+        if self.listed(&self.card().key).is_none() {
+            for (row, Letter { label, has_left, .. }) in self.unsaved_replies()? {
+                label.into_iter().for_each(|label| self.tell(CallEvent::ReplyRefused { label, has_left }));
+                self.drop_letter(row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn unsaved_replies(&self) -> Result<Vec<(u64, Letter)>, Error> {
+        let mut letters = self.reply_letters()?;
+        letters.retain(|(_, letter)| !letter.is_saved);
+        Ok(letters)
     }
 
     pub(super) fn reply_letters(&self) -> Result<Vec<(u64, Letter)>, Error> {
