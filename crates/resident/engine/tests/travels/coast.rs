@@ -23,6 +23,7 @@ pub const HILL: usize = 1;
 /// It has no desk.
 pub const MOOR: usize = 2;
 pub const DISPATCH: &str = "Emergency call";
+const PASSPHRASE: &str = "correct horse";
 const TICK: Duration = Duration::from_millis(100);
 const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
@@ -113,25 +114,47 @@ impl Coast {
             coast.hand_plan(county, county);
             coast.people[county].wifi = Some(county);
         }
-        coast.nodes = Vec::from_iter([BAY, HILL, MOOR].map(|county| coast.boot(county)));
+        coast.nodes =
+            Vec::from_iter([BAY, HILL, MOOR].map(|county| coast.boot(county, MemoryDisk::default())));
         let ana = coast.settle(BAY);
         coast.run_s(8);
         (coast, ana)
     }
 
-    fn boot(&self, county: usize) -> Stack<MemoryDisk> {
+    fn boot(&self, county: usize, disk: MemoryDisk) -> Stack<MemoryDisk> {
         let part = &self.division.parts[county];
         let config = Config {
             atlas: Arc::new(Atlas::new(&part.plan)),
             plan: part.plan.clone(),
             id: NodeId(0),
             keys: self.division.keys[county].clone(),
-            seed: [county as u8; 32],
+            seed: std::array::from_fn(|place| county as u8 ^ self.last_number.to_le_bytes()[place % 8]),
             foreign_links: Vec::new(),
         };
-        let mut node = Stack::open(config, MemoryDisk::default(), self.now).unwrap();
+        let mut node = Stack::open(config, disk, self.now).unwrap();
         node.handle(self.now, stack::Input::SignedPlan { signed: part.signed().into(), installed: None });
         node
+    }
+
+    /// Its gateway loses its power, and starts again at once.
+    pub fn reboot(&mut self, county: usize) {
+        let theirs =
+            Vec::from_iter((0..self.people.len()).filter(|&who| self.people[who].wifi == Some(county)));
+        theirs.into_iter().for_each(|who| self.hang_up(who));
+        for (connection, ends) in self.pipes.clone().unwrap_or_default() {
+            if ends.contains(&county) {
+                let closed = || stack::Input::Stream(stream::Input::Closed { connection });
+                ends.into_iter().for_each(|end| self.nodes[end].handle(self.now, closed()));
+            }
+        }
+        let mut disk = self.nodes[county].disk_mut().clone();
+        disk.power_loss(self.now.as_micros());
+        self.last_number += 1;
+        self.nodes[county] = self.boot(county, disk);
+    }
+
+    pub fn back_up(&mut self, who: usize) -> Base64 {
+        self.ask(who, "", Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })
     }
 
     /// The county's gateway runs the new plan at once.
@@ -211,11 +234,14 @@ impl Coast {
 
     /// Moves the identity to a new device, by way of a backup.
     pub fn restore(&mut self, who: usize) {
-        let passphrase = String::from("correct horse");
-        let backup = self.ask(who, "", Command::Backup { passphrase: passphrase.clone(), with_files: true });
+        let backup = self.back_up(who);
+        self.restore_from(who, backup)
+    }
+
+    pub fn restore_from(&mut self, who: usize, backup: Base64) {
         self.people[who].disk = Disk::default();
         self.restart(who);
-        self.ask(who, "", Command::Restore { backup, passphrase })
+        self.ask(who, "", Command::Restore { backup, passphrase: PASSPHRASE.into() })
     }
 
     pub fn status(&self, who: usize) -> Status {

@@ -1,7 +1,12 @@
 //! Bay's dispatchers, of whom some have fled to Moor.
 
+use std::collections::BTreeMap;
+
 use harbor_engine::api::{Command, Content, Label, Mark, Message, Stage};
 use harbor_region::{Desk, NodeId};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::coast::{BAY, Coast, MOOR};
 
@@ -174,5 +179,79 @@ fn a_close_and_a_reply_from_abroad_outlast_their_dispatchers_place_in_the_plan()
         coast.go(bob, Some(BAY));
         assert_eq!(coast.stage(bob), Some(Stage::Closed));
         assert!(coast.has(bob, "A boat is coming"));
+    }
+}
+
+/// `SEEDS=100..2100` plays others.
+#[test]
+fn whoever_works_alone_on_either_side_of_the_border_has_every_open_call_and_no_closed_one() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..8".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(shifts);
+}
+
+/// Each word is marked by one dispatcher at most, so its last mark is the one that stands.
+fn shifts(seed: u64) {
+    let (mut rng, (mut coast, ana)) = (ChaCha8Rng::seed_from_u64(seed), Coast::joined());
+    let bob = coast.appoint("Bob", &[BEA, ana]);
+    let dispatchers = [BEA, bob, coast.appoint("Cai", &[BEA, ana, bob])];
+    let (mut words, mut backups) = (BTreeMap::new(), BTreeMap::new());
+    for step in 0..24 {
+        let (who, deed) = (*dispatchers.choose(&mut rng).unwrap(), rng.random_range(0..16));
+        let place = *[BAY, MOOR].choose(&mut rng).unwrap();
+        println!("seed {seed}, step {step}: deed {deed}, dispatcher {who}, place {place}");
+        match deed {
+            0..3 => coast.go(who, Some(place)),
+            3..6 => coast.go(who, None),
+            6..9 => {
+                let (caller, said) = (coast.settle(BAY), format!("Words {step}"));
+                coast.go(caller, Some(place));
+                coast.call(caller, &said);
+                coast.run_s(10);
+                coast.go(caller, None);
+                words.insert(said, (None, Mark::New));
+            }
+            9..12 => {
+                coast.go(who, Some(place));
+                let mut lines = coast.lines(who, "");
+                lines.retain(|it| words[it.text.as_ref().unwrap()].0.is_none_or(|marker| marker == who));
+                let Some(line) = lines.choose(&mut rng) else { continue };
+                let mark = *[Mark::Taken, Mark::Closed, Mark::New].choose(&mut rng).unwrap();
+                let messages = vec![line.id];
+                coast.ask::<()>(who, "", Command::MarkCalls { messages, mark, take_over: false, seen: None });
+                coast.run_s(5);
+                words.insert(line.text.clone().unwrap(), (Some(who), mark));
+            }
+            12 => match backups.remove(&who) {
+                Some(backup) => coast.restore_from(who, backup),
+                None => _ = backups.insert(who, coast.back_up(who)),
+            },
+            13 => {
+                coast.reboot(place);
+                coast.run_s(20);
+            }
+            14 => coast.restart(who),
+            _ => coast.run_s(70),
+        }
+    }
+    dispatchers.iter().for_each(|&who| coast.go(who, None));
+    for who in dispatchers {
+        let place = *[BAY, MOOR].choose(&mut rng).unwrap();
+        coast.go(who, Some(place));
+        coast.run_s(150);
+        let lines = coast.lines(who, "");
+        for (said, &(_, mark)) in &words {
+            let stage = lines
+                .iter()
+                .find(|it| it.text.as_ref() == Some(said))
+                .map(|it| it.call.clone().unwrap().stage);
+            let is_right = match mark {
+                Mark::New => stage == Some(Stage::Shown),
+                Mark::Taken => stage == Some(Stage::Taken),
+                Mark::Closed => stage.is_none_or(|it| it == Stage::Closed),
+            };
+            assert!(is_right, "seed {seed}: {said} is {mark:?}, and {stage:?} for {who} in {place}");
+        }
+        coast.go(who, None);
     }
 }
