@@ -20,4 +20,28 @@ An unmarked word doesn't go in her letters, or every desk would sound for a call
 
 **Cost.** A letter to each other dispatcher for each change that is made abroad, and for each open call when she first attaches there. One letter to her from each running app for each change at home. A call that is marked abroad is listed at every desk. Apps of 0.5.0 can't read these letters.
 
-**What is left.** Gateways don't move a call to her. So one that an unattended desk at home has shown, and that she has never had, stays there.
+## Letters with her home's gateway
+
+**The problem.** Letters between apps need both apps to run, and shifts follow each other. Four bugs were left, and in each only a gateway knew what she lacked, or could have witnessed what she did: [a close](bugs/closed_call_waits_at_host.md), [a take](bugs/taken_call_misses_colleague_abroad.md), [an untaken call](bugs/untaken_call_stays_at_home.md) and [her own close](bugs/close_abroad_lost_with_revocation.md). So rejecting the second option above was a wrong guess. It is needed as well as the fourth, which still serves a county that is dark.
+
+| option | why, or why not |
+| --- | --- |
+| A cure for each: a close that follows a copy, marks beside a copy, a late copy, a plan's serial on a letter | Four rules, of which two put marks in clear across a border |
+| Notes, as between a county's parts | A host takes no note from an app and gives none to one, so every host would have to be upgraded |
+| **Ordinary mail, sealed between her key and her home's** | Chosen. Hosts and relays need know nothing of it |
+
+Only the last was built.
+
+**The design.** The gateway keeps for her what it keeps for an attached app: the digest of each call that she has. It sends a call whole when that differs, so a lost or late letter does no harm. Her own letters have a digest, so whatever the gateway forgets at a restart comes back when she next writes of that call.
+
+A call that needs a person goes to her only once it has run out of desks at home. Sent at once, as to a colleague at home, every call of a day would wait at her host as a new one, ahead of its close. For the same reason her app holds a new word from such a letter for half a second.
+
+A word that she has only shown begins no call at the gateway, since a gateway that has a call stops seeking a desk for its first copy.
+
+Any of her county's gateways can write to her, so only her home's is trusted with a former dispatcher's marks.
+
+**Tests.** `whoever_works_alone_on_either_side_of_the_border_has_every_open_call_and_no_closed_one` plays seeded shifts with restores and power cuts.
+
+**Cost.** One more text across the border for each change that she makes, and its acknowledgement. One to her for each change to a taken call of her desk, whether she is on shift or not. A gateway of 0.5.0 leaves her letters unanswered until they expire, and an app of 0.5.0 declines the gateway's.
+
+**What is left.** An untaken call of over 399 bytes crosses as a text.

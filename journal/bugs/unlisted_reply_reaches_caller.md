@@ -1,11 +1,17 @@
 # A former dispatcher's reply reaches the caller, and no desk
 
-**Found by** the model that mended calls in the app. It is open.
+**Found by** the model that mended calls in the app.
 
-**How it shows.** A dispatcher has no gateway while a plan leaves her out, and replies to a call. When she attaches, the caller gets the reply, and no desk has a line for it.
+**How it showed.** A dispatcher has no gateway while a plan leaves her out, and replies to a call. When she attaches, the caller gets the reply, and no desk has a line for it.
 
-**Cause.** It is not traced, but this is likely. A reply is sealed under the call's key, which her app still has, while the copy for her colleagues needs a listed dispatcher.
+**Cause.** Her app handed over its waiting letters as it attached, before it had the gateway's plan. Nodes carry a reply as any mail, and only its copy for the desks needs a listed dispatcher.
 
-**What is left to try.** Have her app take the newer plan before it sends replies that have waited. No fix has been tried.
+**Fix.** Replies that no node has saved wait for the gateway's word on the desks, which the engine holds back until it has the plan. A plan that drops her refuses them, and she is told why.
 
-**Test.** The script of this name, which is expected to fail.
+**What was rejected.** Waiting for the answer to her list of calls, which a gateway of 0.4.0 never gives and a full device drops.
+
+**Tests.** The script of this name, and `a_reply_that_has_waited_goes_only_if_its_gateways_plan_still_lists_its_dispatcher` in the engine's `calls`. Both failed without the fix.
+
+**Cost.** One round trip to the gateway for a reply that has waited.
+
+**What is left.** A host's gateway has no plan of her county, so a dispatcher who is dropped while she is abroad doesn't learn of it.

@@ -1064,6 +1064,11 @@ export default {
     "pwen aksè a pa pran mesaj sa a oswa adrès sa a",
     "接入点不接受这条消息或这个地址",
   ],
+  "this device is no longer listed as a dispatcher’s": [
+    "este dispositivo ya no figura como el de un operador",
+    "aparèy sa a pa sou lis operatè yo ankò",
+    "此设备已不在调度员名单中",
+  ],
   "A message is still on its way": [
     "Un mensaje aún viene en camino",
     "Yon mesaj sou wout toujou",
