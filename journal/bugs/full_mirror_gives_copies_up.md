@@ -1,15 +1,21 @@
-# Copies that a full mirror gave up are lost with their gateway's disk
+# Copies that a full mirror gave up were lost with their gateway's disk
 
-**Found by** a model that read the docs' limits. **It is open.**
+**Found by** a model that read the docs' limits.
 
-**How it shows.** A mirror's own mail fills its store to 70%, and its ward's copies give way. The ward then loses its disk, and the senders stay away.
+**How it showed.** A mirror's own mail filled its store to 70%, and its ward's copies gave way. The ward then lost its disk, and the senders stayed away.
 
-**Where no other disk has room.** The mirror's store can't hold both those copies and its own residents' mail. Keeping the copies refuses that mail, where giving them up leaves each message on one disk. So with two full disks some message is on fewer than two, whatever a program does.
-The promise is only for a node with room. The ward turns to its second folder, which saves the mail unless the whole machine goes.
+**Cause.** Copies counted against no limit, so the mirror took new mail on their room, and then had to drop them. Where a third node had room, the copy went before that node had it.
 
-**Where a third node has room,** that is no proof. The mirror drops a copy as soon as its ward has read its own, and the ward only then gives it to the next holder. For a text that leaves one round trip with one disk, and for a file the time that it takes to cross. Keeping the copy until the next holder has it would close that gap, and needs a bound for a mirror that goes on filling. That was not tried.
+**Our wrong argument.** We held that two full disks must leave some message on one. A second model refuted that: a mirror can refuse new mail, of which nobody has been told "Saved".
 
-**Test.** `known_issue_mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled` has the first case.
+**Fix.** A second copy counts against the mirror's new mail, as the copies of a silent ward already did, and only third copies give way at 70%. The mirror's letters then say that it is crowded. The ward gives its copies to the next holder with room, and takes each back from the mirror once that holder has it.
 
-**A second model refuted that argument.** A mirror can refuse the new mail, of which nobody has been told "Saved". Nor are two disks full in the test: the mirror drops about 80 kB at 70% of 1 MB.
-Its cure is that a text's acknowledged copy stays until it is released or another disk has it. Such copies count against the mirror's quota, up to a fixed share, and emergencies keep their reserve. That needs a word from the ward that the next holder has it, and closes the gap with a third node too. It has not been built.
+**What failed.** We first left a tenth of the store uncounted, as for a silent ward. Receipts then filled the room that texts need to pass a full store, which `texts_pass_a_store_that_absent_peoples_receipts_have_filled_too` showed.
+
+**What was passed over.** Keeping only texts, or only a fixed tenth of the store, would have passed the test and left the loss for all beyond that.
+
+**Tests.** `mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled` in `harbor-node`, and the three after it.
+
+**Cost.** A mirror whose wards have no other holder refuses its own residents sooner. At worst copies take 63% of its store, which leaves 12% for its own texts. Copies of files take up to 57%, which leaves 8% for its own files. Each letter to a ward has one more byte. A ward of 0.5.0 doesn't move its copies.
+
+**What is left.** Second copies still give way where an emergency would otherwise find no room, as after a plan has cut the quota, and on a disk that is really full, which takes no write until they do. The ward then has no mirror with room, and turns to its second folder.

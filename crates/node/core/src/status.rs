@@ -30,7 +30,7 @@ pub struct Status {
     /// The node that is first in line to keep copies of what waits here.
     #[serde(default)]
     pub mirror: Option<String>,
-    /// The copies that this node keeps for others. They give way to its own mail, so they are not among its live bytes.
+    /// The copies that this node keeps for others. They are not among its live bytes.
     #[serde(default)]
     pub mirrored_bytes: u64,
     /// One for each neighbouring county.

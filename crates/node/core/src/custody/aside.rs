@@ -12,6 +12,8 @@ pub struct Aside {
     pub bytes: u64,
     copy_bytes: u64,
     spare_copy_bytes: u64,
+    /// Of the second copies whose wards are in reach.
+    pub second_copy_bytes: u64,
     /// The rest of those copies, during an exchange.
     exchanged_bytes: u64,
     /// The store had no room for a bundle that was promised theirs.
@@ -28,7 +30,7 @@ impl Aside {
         self.bytes = self.spare_copy_bytes + self.sizes.values().copied().map(u64::from).sum::<u64>();
     }
 
-    /// Of the copies that may be the last.
+    /// Of second copies, and of any that may be the last.
     pub fn last_copy_bytes(&self) -> u64 {
         self.copy_bytes - self.spare_copy_bytes - self.exchanged_bytes
     }
@@ -67,8 +69,10 @@ impl<D: Disk> Custody<D> {
         self.aside.copy_bytes
     }
 
-    /// Says how much is held for other nodes, and how much of that would give way. The rest counts as `inherited` mail does.
-    pub fn set_copy_bytes(&mut self, bytes: u64, spare_bytes: u64) {
+    /// Says how much is held for other nodes, and of that how much for wards in reach would stay and would give way. The
+    /// rest counts as `inherited` mail does.
+    pub fn set_copy_bytes(&mut self, bytes: u64, second_bytes: u64, spare_bytes: u64) {
+        self.aside.second_copy_bytes = second_bytes;
         let before = std::mem::replace(&mut self.aside.copy_bytes, bytes);
         let spare_before = std::mem::replace(&mut self.aside.spare_copy_bytes, spare_bytes);
         self.aside.bytes = self.aside.bytes + spare_bytes - spare_before;

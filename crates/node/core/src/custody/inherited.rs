@@ -1,7 +1,7 @@
 //! Mail that a node holds in place of one that has fallen silent.
 //!
-//! Its copies were let in because they would give way, and now none may. So a part of the store's size is not counted
-//! against other mail, or the loss of one gateway would have its mirror refuse its own residents.
+//! None of it may give way, though some of its copies were let in because they would. So a part of the store's size is not
+//! counted against other mail, or the loss of one gateway would have its mirror refuse its own residents.
 
 use harbor_store::{Disk, Key};
 
@@ -10,6 +10,10 @@ use super::{Claim, Custody, Exemption, Pages, Record};
 /// Copies stop at 63% of the store. These let bulk go on to 75%, and texts to 85%. Stronger claims keep their reserves,
 /// which are of the room that is really free.
 const UNCOUNTED_PERCENTS: [u64; 2] = [20, 10];
+
+/// The second copies of wards in reach let bulk go on to 65%. They count in full against all else, as what passes a full
+/// store needs the room above texts.
+const UNCOUNTED_SECONDS_PERCENT: u64 = 10;
 
 /// The bundles that have come from another node's custody, which no longer keeps them.
 pub struct Inherited {
@@ -48,6 +52,9 @@ impl<D: Disk> Custody<D> {
     /// It covers the copies that are about to be taken over.
     pub(super) fn uncounted_inheritance_bytes(&self, claim: Claim) -> u64 {
         let most_bytes = self.quota_bytes / 100 * UNCOUNTED_PERCENTS[usize::from(claim != Claim::Bulk)];
-        (self.inherited.bytes + self.aside.last_copy_bytes()).min(most_bytes)
+        let seconds_bytes = self.aside.second_copy_bytes.min(self.aside.last_copy_bytes());
+        let percent = if claim == Claim::Bulk { UNCOUNTED_SECONDS_PERCENT } else { 0 };
+        let counted_bytes = seconds_bytes.saturating_sub(self.quota_bytes / 100 * percent);
+        (self.inherited.bytes + self.aside.last_copy_bytes() - counted_bytes).min(most_bytes)
     }
 }

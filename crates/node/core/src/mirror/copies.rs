@@ -3,7 +3,7 @@
 //! Within one run of a ward, what it lacks is finished. What it lacks in a later run may have been lost, so that is *owed*
 //! to it, and goes only once the ward has it on its disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -65,6 +65,11 @@ pub struct Copy {
 }
 
 impl Copy {
+    /// Otherwise "saved" rests on it, and the holder's own mail doesn't push it out.
+    pub fn is_spare(&self, item: Item) -> bool {
+        self.rank == Rank::Third || matches!(item, Item::Sent(_))
+    }
+
     /// The greatest gives way first.
     pub fn order_of_yielding(&self, item: Item) -> impl Ord + use<> {
         (
@@ -92,8 +97,11 @@ pub struct Copies {
     held: BTreeMap<NodeId, BTreeMap<Name, Copy>>,
     /// The run that each ward last wrote in.
     runs: BTreeMap<NodeId, Run>,
+    /// The wards whose last letter was of 0.5.0. That knows no labels, so each piece of a file stands for itself.
+    piecewise: BTreeSet<NodeId>,
     count: usize,
-    bytes: BTreeMap<NodeId, u64>,
+    /// For each ward: of second copies, and of spare ones.
+    bytes: BTreeMap<NodeId, [u64; 2]>,
     bytes_by_rank: [u64; 2],
     /// Records that a crash has left beside later ones of the same name.
     superseded: Vec<Key>,
@@ -128,21 +136,11 @@ impl Copies {
         let bytes = (record.len() + RECORD_OVERHEAD_BYTES) as u32;
         let earlier = self.forget(ward, name);
         self.superseded.extend(earlier);
-        self.held.entry(ward).or_default().insert(
-            name,
-            Copy {
-                key,
-                bytes,
-                run,
-                is_owed: false,
-                was_sent_back: false,
-                is_yielding: false,
-                is_emergency,
-                rank,
-            },
-        );
+        let (is_owed, was_sent_back, is_yielding) = Default::default();
+        let copy = Copy { key, bytes, run, is_owed, was_sent_back, is_yielding, is_emergency, rank };
+        self.held.entry(ward).or_default().insert(name, copy);
         self.count += 1;
-        *self.bytes.entry(ward).or_default() += u64::from(bytes);
+        self.bytes.entry(ward).or_default()[usize::from(copy.is_spare(name.0))] += u64::from(bytes);
         self.bytes_by_rank[rank as usize] += u64::from(bytes);
         true
     }
@@ -176,8 +174,8 @@ impl Copies {
         self.bytes_by_rank.iter().sum()
     }
 
-    pub fn bytes_of(&self, ward: NodeId) -> u64 {
-        self.bytes.get(&ward).copied().unwrap_or(0)
+    pub fn bytes_of(&self, ward: NodeId, is_spare: bool) -> u64 {
+        self.bytes.get(&ward).map_or(0, |bytes| bytes[usize::from(is_spare)])
     }
 
     pub fn wards(&self) -> impl Iterator<Item = NodeId> {
@@ -191,9 +189,16 @@ impl Copies {
     }
 
     /// Those that the ward is known to have too.
-    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
+    pub fn shared_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
         let run = self.runs.get(&ward).copied();
         self.items(ward).filter(move |(_, copy)| Some(copy.run) == run)
+    }
+
+    /// The rows that stand for an item, to this ward.
+    pub fn rows_for(&self, ward: NodeId, item: Item) -> impl Iterator<Item = Name> + use<> {
+        let label = item.label().1;
+        (if self.piecewise.contains(&ward) { 0..item.pieces() } else { label..label.saturating_add(1) })
+            .map(move |row| (item, row))
     }
 
     /// Returns about how much room that will make.
@@ -273,7 +278,7 @@ impl Copies {
     fn forget(&mut self, ward: NodeId, name: Name) -> Option<Key> {
         let copy = self.held.get_mut(&ward)?.remove(&name)?;
         self.count -= 1;
-        *self.bytes.entry(ward).or_default() -= u64::from(copy.bytes);
+        self.bytes.entry(ward).or_default()[usize::from(copy.is_spare(name.0))] -= u64::from(copy.bytes);
         self.bytes_by_rank[copy.rank as usize] -= u64::from(copy.bytes);
         Some(copy.key)
     }
@@ -338,6 +343,9 @@ impl Copies {
         ToHolder { run, message, has }: ToHolder,
         room: Room,
     ) {
+        let is_piecewise = has.is_none();
+        peer.takes_slices = !is_piecewise;
+        _ = if is_piecewise { self.piecewise.insert(ward) } else { self.piecewise.remove(&ward) };
         let has_restarted = self.runs.insert(ward, run) != Some(run);
         if has_restarted && self.take_up_lingering(shelf.store, ward) {
             peer.meet();
@@ -364,14 +372,15 @@ impl Copies {
             heard.rows.iter().any(|(name, row)| row.as_ref().is_some_and(|row| is_emergency(*name, row)));
         let (mut refused, mut has) = (Vec::new(), Vec::new());
         for (name @ (item, piece), row) in heard.rows {
-            if matches!(item, Item::Sent(_)) || name > item.label() || item.pieces() == 0 {
+            let is_unknown = name > item.label() || is_piecewise && piece >= item.pieces();
+            if matches!(item, Item::Sent(_)) || is_unknown || item.pieces() == 0 {
                 continue;
             }
             let Some(row) = row else {
                 self.note_lack(shelf.store, (ward, peer), run, item);
                 continue;
             };
-            if name == item.label() && !self.renew(shelf.store, (ward, peer), run, item) {
+            if (is_piecewise || name == item.label()) && !self.renew(shelf.store, (ward, peer), run, item) {
                 refused.push(item);
             } else if piece == item.pieces() {
                 self.complete_from_twin(shelf, room, (ward, run), item, &row);
@@ -384,7 +393,7 @@ impl Copies {
             self.answers.push((
                 shelf.store.mark(),
                 ward,
-                ToWard { message, refused, has: Some(has), is_urgent },
+                ToWard { message, refused, has: Some(has), is_crowded: false, is_urgent },
             ));
         }
     }
@@ -472,6 +481,9 @@ impl Copies {
             return self.remove(store, ward, item);
         }
         self.pieces_mut(ward, item).for_each(|copy| copy.is_owed = true);
+        if self.piecewise.contains(&ward) && item.is_file() {
+            return item.names().for_each(|name| peer.note_change(name));
+        }
         rows::send_label(peer, item, if copy.is_emergency { Turn::Urgent } else { Turn::Usual });
     }
 
@@ -546,7 +558,8 @@ impl Copies {
         let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
         let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
         while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
-            letters.push(ToWard { message, refused: Vec::new(), has: Some(Vec::new()), is_urgent: false });
+            let (refused, has) = (Vec::new(), Some(Vec::new()));
+            letters.push(ToWard { message, refused, has, is_crowded: false, is_urgent: false });
         }
         letters
     }
@@ -561,6 +574,10 @@ struct View<'a, 'b, D> {
 
 impl<D: Disk> Table<Name> for View<'_, '_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
+        if self.copies.piecewise.contains(&self.ward) {
+            let held = self.copies.held.get(&self.ward).into_iter().flatten();
+            return held.map(|(&name, copy)| (name, copy.run.print())).collect();
+        }
         // A file that lacks a piece must differ from the ward's.
         let is_partial = |item: Item| item.is_file() && self.copies.progress(self.ward, item) < item.pieces();
         let items = self.copies.items(self.ward);
@@ -600,7 +617,68 @@ pub fn mirrored_bundles<D: Disk>(disk: D) -> Result<Vec<(NodeId, [u8; 4])>, Erro
 
 #[cfg(test)]
 mod tests {
+    use harbor_store::{Config, MemoryDisk};
+    use harbor_sync::Pace;
+    use rand::SeedableRng;
+
     use super::*;
+    use crate::mirror::ties::Ties;
+
+    /// A ward as 0.5.0 had it: it compares pieces, and knows no other row.
+    struct OldWard(Run, BTreeMap<Name, Bytes>);
+
+    impl Table<Name> for OldWard {
+        fn prints(&self) -> Vec<(Name, u64)> {
+            self.1.keys().map(|&name| (name, self.0.print())).collect()
+        }
+
+        fn value(&mut self, name: Name) -> Option<Bytes> {
+            self.1.get(&name).cloned()
+        }
+    }
+
+    /// The holder opens a meeting. Returns the rows that the ward was sent.
+    fn meet(copies: &mut Copies, store: &mut Store<MemoryDisk>, ward: &mut OldWard) -> Vec<Name> {
+        let (now, node, mut sent) = (Instant::ZERO, NodeId(0), Vec::new());
+        let [mut ours, mut theirs] = [1, 2].map(|run| rows::peer(run, Pace::LINK));
+        let room = Room { quota_bytes: 1 << 30, limit_bytes: 1 << 29, file_bytes: 1 << 29 };
+        ours.meet();
+        for _ in 0..20 {
+            if store.drive(0) {
+                store.disk_mut().begin_sync();
+                let is_synced = store.disk_mut().finish_sync();
+                store.handle_sync(0, is_synced);
+            }
+            let (mut shelf, mut answers) =
+                (Shelf { store, bundles: None, uptime: Duration::ZERO }, Vec::new());
+            for letter in copies.letters(now, &mut shelf, (node, &mut ours)) {
+                let heard = theirs.handle(now, letter.message, ward);
+                sent.extend(heard.rows.into_iter().filter_map(|(name, row)| row.and(Some(name))));
+                answers.extend(heard.acknowledgement);
+            }
+            answers.extend(std::iter::from_fn(|| theirs.poll_message(now, ward)));
+            for message in answers {
+                let letter = ToHolder { run: ward.0, message, has: None };
+                copies.hear(now, &mut shelf, (node, &mut ours), letter, room);
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn a_ward_of_0_5_0_has_its_files_kept_and_handed_back_in_pieces() {
+        let [first, second] = [1, 2].map(|seed| Ties::new(SeedableRng::seed_from_u64(seed)).run);
+        let file = Item::Roster { pieces: 3, id: postcard::from_bytes(&[7; 16]).unwrap() };
+        let mut ward = OldWard(first, file.names().map(|name| (name, vec![0; 100].into())).collect());
+        let (mut copies, config) = (Copies::default(), Config { quota_bytes: 1 << 30, seed: 1 });
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        meet(&mut copies, &mut store, &mut ward);
+        let written_bytes = store.stats().written_bytes;
+        meet(&mut copies, &mut store, &mut ward);
+        assert_eq!((copies.progress(NodeId(0), file), store.stats().written_bytes), (3, written_bytes));
+        let sent = meet(&mut copies, &mut store, &mut OldWard(second, BTreeMap::new()));
+        assert_eq!(sent, Vec::from_iter(file.names()));
+    }
 
     #[test]
     fn a_record_of_version_1_is_read() {

@@ -66,7 +66,7 @@ impl<D: Disk> SecondFolder<D> {
         // The disk may be the store's own, which needs its last room more.
         self.copies.end_lingering(shelf.store);
         let mut short_bytes = if self.copies.can_give_way(shelf.store) { shortfall_bytes(&shelf) } else { 0 };
-        let mut items = Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| short_bytes > 0));
+        let mut items = Vec::from_iter(self.copies.shared_items(WARD).take_while(|_| short_bytes > 0));
         items.sort_by_key(|(item, copy)| copy.order_of_yielding(*item));
         while let Some((item, copy)) = items.pop_if(|_| short_bytes > 0) {
             short_bytes = short_bytes.saturating_sub(self.copies.begin_yielding(WARD, item));

@@ -12,7 +12,7 @@ use harbor_store::{Disk, Error, Key, Mark};
 use harbor_sync::{Pace, Peer, Turn};
 
 use super::copies::{Copies, Copy, Room, Shelf};
-use super::rows::{self, Item, Name, ToHolder};
+use super::rows::{self, Item, Name, ToHolder, ToWard};
 use super::ties::Run;
 use crate::apps::Deposits;
 use crate::context::Context;
@@ -31,7 +31,7 @@ const TRY_AGAIN: Duration = Duration::from_secs(10);
 const FILES_PAUSE: Duration = Duration::from_secs(3600);
 /// Pieces sent on in one turn.
 const SLICE: usize = 1024;
-/// Copies give way once the store is this full. Texts are refused only later.
+/// Once the store is this full, third copies give way, and wards are asked to move the rest. Texts are refused only later.
 const FULLEST_PERCENT: u64 = 70;
 
 pub struct Guardian {
@@ -40,6 +40,7 @@ pub struct Guardian {
     /// After a try at giving way that left too much.
     next_clearing: Instant,
     takes_files_from: Instant,
+    is_crowded: bool,
 }
 
 struct Ward {
@@ -65,7 +66,8 @@ struct Successor {
 
 impl Guardian {
     pub fn new(copies: Copies) -> Self {
-        Self { copies, wards: BTreeMap::new(), next_clearing: Instant::ZERO, takes_files_from: Instant::ZERO }
+        let (wards, next_clearing, takes_files_from, is_crowded) = Default::default();
+        Self { copies, wards, next_clearing, takes_files_from, is_crowded }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -93,44 +95,68 @@ impl Guardian {
             self.wards.entry(node).and_modify(|ward| ward.peer.meet());
         }
         self.give_way(cx);
+        self.review_crowding(cx);
         for (&node, ward) in &mut self.wards {
             ward.act(cx, node, &mut self.copies, deposits);
             if ward.is_reached {
                 for letter in self.copies.letters(now, &mut shelf(cx), (node, &mut ward.peer)) {
+                    let letter = ToWard { is_crowded: self.is_crowded, ..letter };
                     post::send_as(cx, node, Topic::FromMirror, letter.is_urgent, &letter);
                 }
             }
         }
-        let sound = self.wards.iter().filter(|(_, ward)| ward.is_sound());
-        let spare_bytes = sound.map(|(&node, _)| self.copies.bytes_of(node)).sum();
-        cx.custody.set_copy_bytes(self.copies.bytes(), spare_bytes);
+        cx.custody.set_copy_bytes(self.copies.bytes(), self.shared_bytes(false), self.shared_bytes(true));
     }
 
-    /// Third copies go first, and in each rank files. Only what a ward in reach still has may go, and the ward then finds it another holder. Its record
-    /// may be corrupt unnoticed, so it is first asked for the row again, which makes it read that.
+    /// Only what a ward in reach still has may go. Its record may be corrupt unnoticed, so it is first asked for the row
+    /// again, which makes it read that. Third copies go first, and in each rank files.
     fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
-        if self.copies.bytes() <= limit_bytes(cx, &self.copies)
+        let (bytes, limit_bytes) = (self.copies.bytes(), limit_bytes(cx, &self.copies));
+        if bytes <= limit_bytes
             || cx.now < self.next_clearing
             || !self.copies.can_give_way(cx.custody.store_mut())
         {
             return;
         }
+        self.next_clearing = cx.now + TRY_AGAIN / 10;
+        let needed_bytes = cx.custody.bytes_wanted_for_emergencies();
+        if needed_bytes == 0 && self.shared_bytes(true) == 0 {
+            return;
+        }
         let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());
-        let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |it| (it, node)));
+        let items = wards.flat_map(|(&node, _)| self.copies.shared_items(node).map(move |it| (it, node)));
         let mut items = Vec::from_iter(items);
-        items.sort_by_key(|((item, copy), _)| copy.order_of_yielding(*item));
+        items.sort_by_key(|((item, copy), _)| (copy.is_spare(*item), copy.order_of_yielding(*item)));
         // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
-        let mut excess_bytes = self.copies.bytes() - limit_bytes(cx, &self.copies) / 10 * 9;
-        while let Some(((item, _), node)) = items.pop_if(|_| excess_bytes > 0) {
+        let (excess_bytes, mut freed_bytes) = (bytes - limit_bytes / 10 * 9, 0);
+        while let Some(((item, _), node)) = items.pop_if(|((item, copy), _)| {
+            freed_bytes < if copy.is_spare(*item) { excess_bytes } else { needed_bytes }
+        }) {
             cx.tally.drop("copy_gave_way");
-            excess_bytes = excess_bytes.saturating_sub(self.copies.begin_yielding(node, item));
+            freed_bytes += self.copies.begin_yielding(node, item);
             if matches!(item, Item::Sent(_)) {
                 self.copies.remove(cx.custody.store_mut(), node, item);
             }
-            self.wards.entry(node).and_modify(|ward| rows::send_label(&mut ward.peer, item, Turn::Usual));
+            match (self.wards.get_mut(&node), self.copies.rows_for(node, item).next()) {
+                (Some(ward), Some(row)) if row != item.label() => ward.peer.note_change(row),
+                (Some(ward), _) => rows::send_label(&mut ward.peer, item, Turn::Usual),
+                (None, _) => {}
+            }
         }
-        if self.copies.bytes() > limit_bytes(cx, &self.copies) {
-            self.next_clearing = cx.now + TRY_AGAIN / 10;
+    }
+
+    /// Of the copies whose wards have their own.
+    fn shared_bytes(&self, is_spare: bool) -> u64 {
+        let sound = self.wards.iter().filter(|(_, ward)| ward.is_sound());
+        sound.map(|(&node, _)| self.copies.bytes_of(node, is_spare)).sum()
+    }
+
+    /// The wards hear of a change at once. It lasts until there is room for new copies again.
+    fn review_crowding<D: Disk>(&mut self, cx: &Context<D>) {
+        let limit_bytes = limit_bytes(cx, &self.copies) / 10 * if self.is_crowded { 9 } else { 10 };
+        let is_crowded = self.copies.bytes() - self.shared_bytes(true) > limit_bytes;
+        if std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded {
+            self.wards.values_mut().filter(|ward| ward.is_reached).for_each(|ward| ward.peer.meet());
         }
     }
 }
@@ -204,7 +230,7 @@ impl Ward {
         let durable = cx.custody.store_mut().durable();
         for (item, Successor { run, .. }) in self.sent.extract_if(.., |_, it| it.mark <= durable) {
             copies.remove(cx.custody.store_mut(), node, item);
-            self.peer.note_change(item.label());
+            copies.rows_for(node, item).for_each(|row| self.peer.note_change(row));
             if let Item::Message { pieces: 1, tag } = item {
                 copies.put(&mut shelf(cx), node, run, (Item::Sent(tag), 0), &[]);
                 self.peer.note_change((Item::Sent(tag), 0));

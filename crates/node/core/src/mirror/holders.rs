@@ -1,7 +1,7 @@
 //! Where a ward's copies are. A *holder* is another node, or under this node's own id its second folder.
 //!
-//! A copy stays where it is for as long as that holder is sound. So one that is full or slow only stops getting new ones.
-//! A copy leaves one that is not sound only once another has it.
+//! A copy stays where it is for as long as that holder is sound and can spare the room. So one that is slow only stops getting
+//! new ones. A copy leaves one that is crowded or not sound only once another has it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -98,6 +98,8 @@ pub struct Holder {
     /// By rank: the least [need](Original::need) that it has refused, and until when that holds.
     pub refused: [(u32, Instant); 2],
     pub slow_until: Instant,
+    /// It has asked that its copies go to another.
+    pub is_crowded: bool,
     /// Each has its own, as two may hand back one file at once.
     pub returns: Returns,
 }
@@ -118,6 +120,7 @@ impl Holder {
             unfinished,
             refused,
             slow_until,
+            is_crowded: false,
             returns: Returns::default(),
         }
     }

@@ -220,14 +220,19 @@ impl Mirroring {
         }
     }
 
+    fn best(&self, me: NodeId) -> Option<NodeId> {
+        self.sound.iter().copied().min_by_key(|&node| (node == me, self.holders[&node].is_crowded))
+    }
+
     fn search_by(&mut self, due: Instant) {
         self.next_search = Some(self.next_search.map_or(due, |next| next.min(due)));
     }
 
     /// Finds a holder for all that has none as safe as the best: a node of this island, any other, or the second folder.
     fn search<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps) {
-        let Some(&best) = self.sound.first() else { return };
-        let safest = Vec::from_iter(self.sound.iter().filter(|&&node| risk(cx, node) == risk(cx, best)));
+        let Some(best) = self.best(cx.me) else { return };
+        let standing = |node| (risk(cx, node), self.holders[&node].is_crowded);
+        let safest = Vec::from_iter(self.sound.iter().filter(|&&node| standing(node) == standing(best)));
         let all =
             cx.custody.all_exposed().map(Original::Message).chain(apps.deposits.ids().map(Original::Roster));
         let all = all.chain(apps.desks.editions().map(Original::Call));
@@ -309,6 +314,7 @@ impl Mirroring {
             let holder = &self.holders[&node];
             (
                 node == me,
+                holder.is_crowded,
                 holder.is_cramped(cx, node, original, bytes),
                 is_far(cx, node, bytes),
                 now < holder.slow_until,
@@ -333,7 +339,7 @@ impl Mirroring {
             self.give(cx, mirror, original, bytes);
         }
         // A better holder may have room by then.
-        if self.sound.first().is_some_and(|best| !self.holders[best].given.contains_key(&original)) {
+        if self.best(me).is_some_and(|best| !self.holders[&best].given.contains_key(&original)) {
             self.search_by(now + SHUNNING);
         }
     }
@@ -357,6 +363,7 @@ impl Mirroring {
         let holder = self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)));
         let knows_labels = letter.has.is_some();
         (holder.knows_labels, holder.peer.takes_slices) = (knows_labels, knows_labels);
+        let was_crowded = std::mem::replace(&mut holder.is_crowded, letter.is_crowded);
         let view = View {
             now,
             run,
@@ -410,6 +417,8 @@ impl Mirroring {
         }
         if !letter.refused.is_empty() {
             cx.tally.count("mirror_was_full");
+        }
+        if !letter.refused.is_empty() || letter.is_crowded != was_crowded {
             self.search_by(now);
         }
     }

@@ -89,6 +89,9 @@ pub struct ToWard {
     pub refused: Vec<Item>,
     #[serde(deserialize_with = "unless_ended")]
     pub has: Progress,
+    /// The holder's own mail needs the room, so another should have its copies. It keeps them until one does.
+    #[serde(deserialize_with = "unless_ended")]
+    pub is_crowded: bool,
     /// It answers for an emergency.
     #[serde(skip)]
     pub is_urgent: bool,
@@ -99,8 +102,10 @@ pub struct ToWard {
 /// A letter of 0.5.0 ends before this. That release knows neither labels nor slices.
 pub type Progress = Option<Vec<(Item, u16)>>;
 
-fn unless_ended<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<Progress, D::Error> {
-    Ok(Progress::deserialize(rest).unwrap_or_default())
+fn unless_ended<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// The most that copies of one rank may take of a store with this quota, with one more text or file. Second copies have
@@ -160,6 +165,6 @@ mod tests {
     #[test]
     fn an_acknowledgement_of_0_5_0_is_read() {
         let letter: ToWard = postcard::from_bytes(b"run-name\x07\x00\x00").unwrap();
-        assert!(letter.refused.is_empty() && letter.has.is_none());
+        assert!(letter.refused.is_empty() && letter.has.is_none() && !letter.is_crowded);
     }
 }

@@ -251,8 +251,7 @@ fn a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
 }
 
 #[test]
-#[should_panic(expected = "saved texts are lost")]
-fn known_issue_mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled() {
+fn mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled() {
     let [with_room, filled] = [0, 60].map(|senders| {
         lost(Rig::line(&[64, 1]), 1, |rig| {
             for _ in 0..senders {
@@ -266,6 +265,60 @@ fn known_issue_mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled
     });
     assert_eq!(with_room, 0, "the control");
     assert_eq!(filled, 0, "saved texts are lost");
+}
+
+/// Residents of node 1 leave texts there until it refuses one. Returns how many it took.
+fn fill_mirror(rig: &mut Rig) -> usize {
+    let send = |_: &usize| {
+        let (cai, dan) = (rig.resident(1), rig.resident(1));
+        rig.detach(dan);
+        rig.run_ms(200);
+        rig.send(cai, dan, Class::Normal, 8000).is_ok()
+    };
+    (0..).take_while(send).count()
+}
+
+#[test]
+fn a_mirror_that_is_over_half_full_of_copies_keeps_them_and_still_takes_its_own_mail() {
+    let faults = |rig: &mut Rig| {
+        assert!(fill_mirror(rig) > 15);
+        rig.wipe(0);
+    };
+    assert_eq!(lost(Rig::line(&[64, 1]), 7, faults), 0);
+}
+
+#[test]
+fn copies_leave_a_crowded_mirror_only_once_another_node_has_them() {
+    for is_other_hung in [false, true] {
+        let rig = Rig::new(region(&[64, 1, 64], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+        let faults = |rig: &mut Rig| {
+            assert!(rig.status(1).mirrored_bytes > 400_000);
+            is_other_hung.then(|| rig.stall_disk(2));
+            let taken = fill_mirror(rig);
+            assert!(is_other_hung || taken > 80 && rig.status(1).mirrored_bytes == 0, "{taken}");
+            rig.restart(2);
+            rig.wipe(0);
+        };
+        assert_eq!(lost(rig, 5, faults), 0);
+    }
+}
+
+#[test]
+fn copies_make_room_for_an_emergency_at_a_mirror_whose_quota_is_cut() {
+    let faults = |rig: &mut Rig| {
+        fill_mirror(rig);
+        rig.plan = Arc::new(Plan::with_seeded_keys(region(&[64, 1], &[(0, 1, WIFI)]), 1).0);
+        for node in 0..2 {
+            rig.give(node, Input::Plan(rig.plan.clone(), Arc::new(Atlas::new(&rig.plan)), Vec::new()));
+        }
+        rig.run_s(30);
+        let (cai, dan) = (rig.resident(1), rig.resident(1));
+        rig.detach(dan);
+        let call = rig.send(cai, dan, Class::Emergency, 200).unwrap();
+        rig.run_s(1);
+        assert!(rig.apps[cai].has_saved(&call) && rig.status(1).mirrored_bytes > 0);
+    };
+    assert_eq!(lost(Rig::line(&[64, 2]), 14, faults), 0);
 }
 
 /// To its guest, a virtual machine's disk in memory syncs like any other, and is empty after its host's reboot.
