@@ -14,5 +14,6 @@ so a wait on an open way is no fault: they count only with no way, a refusal, sp
 **Later.** Once such a copy had left for a relay or an heir, nobody listed it, as there it looks like the repair of one that has arrived. Its origin now lists it while it has no way, unless it has had one for 30 s by IP, or for five minutes and its journey by air. `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` shows that, and the test after the next that a later cut lists nothing.
 Our first version took a link that was down within its grace for a way, and so listed nothing.
 
-**Limit.** Its origin can't see that a relay's neighbour refuses it, or that a relay has no duty left. `known_issue_an_emergency_that_was_handed_in_again_is_reported_while_it_is_refused_beyond_a_relay` shows that.
-The relay could list it only with a new mark on the wire, as it would otherwise list the timed repairs of delivered emergencies too. That has not been built.
+**Beyond a relay.** Its origin can't see that a relay's neighbour refuses it, or that a relay has no duty left. The relay could not list it, as it would have listed the timed repairs of delivered emergencies too.
+Such a copy now has a deferral of a second and a half, `Deferral::HANDED_IN`, which its timed repairs lack, and a relay lists that one. All four standings were taken, and a new field would have changed both wire formats. The cost is that second and a half of its place among urgent receipts.
+`an_emergency_that_was_handed_in_again_is_reported_while_it_is_refused_beyond_a_relay` shows both sides. One that is past its sender's allowance has a real deferral, and only its origin lists it.

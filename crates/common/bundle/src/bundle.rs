@@ -113,10 +113,18 @@ pub struct Deferral(pub u8);
 
 impl Deferral {
     pub const NONE: Self = Self(0);
+    /// A second and a half. On an emergency that travels as a repair, it says that an app has handed it in again, and so it
+    /// may be the only copy. Its timed repairs don't have it.
+    pub const HANDED_IN: Self = Self(2);
     /// About six days.
     pub const LONGEST: Self = Self(39);
     /// The codes after that are multiples of this, up to nearly four hours.
     const FINE_STEP: Duration = Duration::from_secs(64);
+
+    /// For a further copy of an emergency.
+    pub fn unmarked(self) -> Self {
+        if self == Self::HANDED_IN { Self::NONE } else { self }
+    }
 
     /// Rounds down, by at most a third.
     pub fn of(span: Duration) -> Self {

@@ -66,6 +66,7 @@ impl Apps {
                 return;
             };
             cx.custody.index.update(key, |entry| {
+                entry.deferral = entry.deferral.unmarked();
                 (entry.marks, entry.lane) =
                     (entry.marks.with_standing(Standing::Repair), Standing::Repair.lane(kind))
             });

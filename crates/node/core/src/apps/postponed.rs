@@ -196,8 +196,9 @@ impl Apps {
         pass.called = None;
         let Some(is_quick) = pass.way(cx, has_one_here) else { return false };
         let is_first = pass.wait.is_zero();
-        if !is_first && bundle.route.standing == Standing::Fresh {
-            bundle.route.standing = Standing::Repair;
+        if !is_first && matches!(bundle.route.standing, Standing::Fresh | Standing::Repair) {
+            (bundle.route.standing, bundle.route.deferral) =
+                (Standing::Repair, bundle.route.deferral.unmarked());
         }
         // One who is attached has been shown it, and a copy here would only wait for those who are not.
         let taken = match cx.directory.is_attended(need.to) {

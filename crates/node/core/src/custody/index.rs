@@ -2,14 +2,14 @@
 
 use std::hash::BuildHasher;
 
-use harbor_bundle::{Lane, Standing};
+use harbor_bundle::{Deferral, Lane, Standing};
 use harbor_store::Key;
 use rustc_hash::FxSeededState;
 
 use super::chains::Chains;
 use super::entry::{Packed, Passport};
 use super::pages::Pages;
-use super::{Entry, Fingerprint, Place, Role};
+use super::{Entry, Fingerprint, Place, Role, Stage};
 
 /// How many bundles are where.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,10 +26,12 @@ pub struct Census {
 
 impl Entry {
     /// An emergency that is no timed repair. One that an app has handed in again travels as a repair, and a demoted
-    /// one as a text, but either may be the only copy. Only their origin can tell.
+    /// one as a text, but either may be the only copy. Other nodes than its origin can tell only by [`Deferral::HANDED_IN`].
     pub fn is_first_emergency(&self) -> bool {
+        let is_marked = (self.standing(), self.deferral) == (Standing::Repair, Deferral::HANDED_IN)
+            && self.course.stage != Stage::Copy;
         self.lane == Lane::Emergency
-            || self.marks.is_emergency() && self.role == Role::OwnMessage && self.tries == 0
+            || self.marks.is_emergency() && self.tries == 0 && (self.role == Role::OwnMessage || is_marked)
     }
 
     /// The lane that says what it is. A repair travels in a later one, and may be the only copy that is left.

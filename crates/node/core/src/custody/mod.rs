@@ -337,6 +337,9 @@ impl<D: Disk> Custody<D> {
         bundle.route = entry.course.onto(bundle.route.clone());
         (bundle.route.standing, bundle.route.trail) = (entry.standing(), entry.trail);
         (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
+        if entry.marks.is_emergency() && entry.tries > 0 {
+            bundle.route.deferral = entry.deferral.unmarked();
+        }
     }
 
     /// As `bundle`, in a record, as if it were written now.

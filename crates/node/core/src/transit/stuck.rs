@@ -48,8 +48,8 @@ impl Stuck {
     }
 }
 
-/// This node's own emergencies that set out in a later lane, as they were demoted or handed in again. Other nodes can't tell
-/// those from the repairs of one that has arrived, so their origin lists them until they have had a way for long enough.
+/// This node's own emergencies that set out in a later lane, as they were demoted or handed in again. An heir that keeps one
+/// can't tell it from the repair of one that has arrived, so their origin lists them until they have had a way for long enough.
 #[derive(Default)]
 pub struct Unmarked(FxHashMap<(Key, Fingerprint), Option<Arrival>>);
 
@@ -63,7 +63,7 @@ struct Arrival {
 impl Unmarked {
     /// For a bundle that is about to be routed.
     pub fn note<D>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
-        if entry.is_first_emergency() && entry.lane != Lane::Emergency {
+        if entry.is_own() && entry.is_first_emergency() && entry.lane != Lane::Emergency {
             self.0.entry((key, entry.fingerprint)).or_insert_with(|| arrival(cx, entry));
         }
     }

@@ -316,23 +316,33 @@ fn envelopes_that_an_app_has_given_up_keep_no_other_from_passing_a_full_store() 
 }
 
 /// Bob's home is so full of calls that it refuses Ann's emergency, which waits at the relay. Her app had handed it in again.
+/// If he has had it already, what is refused is only a timed repair.
 #[test]
-#[should_panic(expected = "no node lists it")]
-fn known_issue_an_emergency_that_was_handed_in_again_is_reported_while_it_is_refused_beyond_a_relay() {
-    let mut rig = Rig::line(&[64, 64, 1]);
-    let (ann, bob) = (rig.resident(0), rig.resident(2));
-    rig.detach(bob);
-    fill(&mut rig, 2, bob);
-    while rig.tally(2, "submission_postponed") == 0 {
-        let caller = rig.resident(2);
-        let call = rig.seal(caller, bob, Kind::Emergency, 200);
-        rig.submit(caller, &call, None, false);
-        rig.run_ms(10);
+fn an_emergency_that_was_handed_in_again_is_reported_while_it_is_refused_beyond_a_relay() {
+    for has_arrived in [false, true] {
+        let mut rig = Rig::line(&[64, 64, 1]);
+        let (ann, bob) = (rig.resident(0), rig.resident(2));
+        let emergency = rig.seal(ann, bob, Kind::Emergency, 200);
+        has_arrived.then(|| rig.submit(ann, &emergency, None, true));
+        rig.run_s(70);
+        assert_eq!(rig.apps[bob].copies_of(&emergency) > 0, has_arrived);
+        let disk = rig.kill(0);
+        rig.detach(bob);
+        fill(&mut rig, 2, bob);
+        while rig.tally(2, "submission_postponed") == 0 {
+            let caller = rig.resident(2);
+            let call = rig.seal(caller, bob, Kind::Emergency, 200);
+            rig.submit(caller, &call, None, false);
+            rig.run_ms(10);
+        }
+        let refused = rig.tally(2, "pushed_back");
+        rig.start(0, disk);
+        rig.run_s(10);
+        rig.attach(ann, 0);
+        rig.submit(ann, &emergency, None, true);
+        rig.run_s(600);
+        assert!(rig.tally(2, "pushed_back") > refused && rig.held(1) > 0, "the relay has passed it on");
+        let now = rig.now;
+        assert_eq!([0, 1].map(|node| rig.node(node).stuck_emergency(now).is_some()), [false, !has_arrived]);
     }
-    let (emergency, refused) = (rig.seal(ann, bob, Kind::Emergency, 200), rig.tally(2, "pushed_back"));
-    rig.submit(ann, &emergency, None, true);
-    rig.run_s(600);
-    assert!(rig.tally(2, "pushed_back") > refused && rig.held(1) > 0, "the relay has passed it on");
-    let now = rig.now;
-    assert!([0, 1].into_iter().any(|node| rig.node(node).stuck_emergency(now).is_some()), "no node lists it");
 }
