@@ -14,5 +14,7 @@
 
 **Cost.** Two short frames on each port of a relay that starts with texts.
 
-**What is left.** A relay that is rolled back to a disk with other texts looks like one that has passed its texts on. Those wait for their origin's repair. `known_issue_the_hop_before_sends_on_what_a_relay_lost_by_a_rollback` shows it.
-The first attempt above would cure it, at those 18 texts for each plain restart. A manifest that carried its store's clock would tell the two apart, but that changes the protocol and has not been built.
+**Later.** A relay that was rolled back to a disk with other texts looked like one that had passed its texts on. A manifest's salt was a counter, and is now the store's clock in steps of 8 s, which costs no byte. That clock is written with each bundle, so after a plain restart it resumes from the last handover or later.
+A neighbour that finds it earlier believes no manifest until it has sent its shadows on. `the_hop_before_sends_on_what_a_relay_lost_by_a_rollback` shows it.
+
+The salt wraps after 34 minutes and is coarse. So texts still wait for their origin's repair if the disk is from the last 20 s before them, or its age falls that near a whole turn. A relay of 0.5.0 that restarts is taken to be rolled back, and is sent its texts again.

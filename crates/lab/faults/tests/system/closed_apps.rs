@@ -239,6 +239,25 @@ fn a_text_that_is_lost_twice_unnoticed_soon_comes_again() {
     assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
 }
 
+/// As above, but Ann's node restarts too while the channel is out, and so forgets the run that Bob's home was in.
+#[test]
+fn a_text_that_is_lost_twice_while_its_origin_restarts_too_soon_comes_again() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+    close(&mut story, 30, BOB);
+    story.send(60, [ANN, BOB], 40);
+    close(&mut story, 70, ANN);
+    for at_s in [200, HOUR_S] {
+        let paths = Paths { links: Vec::new(), channels: vec![ChannelId(0)] };
+        story.at(at_s - 1, Action::Cut { paths: paths.clone(), from: None });
+        story.at(at_s + 60, Action::Restore(paths));
+        restart(&mut story, at_s, &[1], StartDisk::Empty);
+        restart(&mut story, at_s, &[0], StartDisk::Kept);
+    }
+    story.go(HOUR_S + 120, BOB, 1);
+    let wait_s = shown_s(&story.play(24 * HOUR_S, &["unshown=0"]), ANN) - HOUR_S;
+    assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
+}
+
 #[test]
 #[should_panic(expected = "her receipt never comes")]
 fn known_issue_a_gateway_whose_disk_is_full_gets_its_receipts_by_radio() {

@@ -177,8 +177,7 @@ fn the_texts_of_a_gateway_that_dies_with_its_mirror_keep_their_place() {
 
 /// The relay's disk is put back to when it held only the first of her texts, so its manifest seems to say that the rest have gone on.
 #[test]
-#[should_panic(expected = "her texts wait for a repair")]
-fn known_issue_the_hop_before_sends_on_what_a_relay_lost_by_a_rollback() {
+fn the_hop_before_sends_on_what_a_relay_lost_by_a_rollback() {
     for (relay, kept_s) in [1, 2].into_iter().flat_map(|relay| [30, 40, 60, 80].map(|at| (NodeId(relay), at)))
     {
         let mut story = two_relays();

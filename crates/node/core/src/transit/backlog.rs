@@ -104,7 +104,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
             .cx
             .routes
             .news(now, port, most_bytes)
-            .or_else(|| self.manifests.compose(now, port, most_bytes));
+            .or_else(|| self.manifests.compose(now, self.cx.custody.clock.uptime(now), port, most_bytes));
         self.gather_announcements();
         news
     }

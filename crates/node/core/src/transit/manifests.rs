@@ -1,8 +1,8 @@
 //! A relay's word on which of its neighbours' texts it still holds, so that they can drop their `shadows` of the rest.
 //!
 //! A *manifest* is a Bloom filter with one hash and about one bit for each text. It never leaves out a text that is held.
-//! It keeps about half of the others, and the next has another salt. So it needs no clock, no answer and no agreed order
-//! of the queues, and one that is lost costs only precision.
+//! It keeps about half of the others, and the next has another salt. So it needs no answer and no agreed order of the
+//! queues, and one that is lost costs only precision. The salt is a reading of the store's clock, and so shows an older disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,11 @@ const STALE_AFTER: Duration = Duration::from_secs(300);
 const LINGER: Duration = Duration::from_secs(90);
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 
+/// The salt moves on this often, which is between any two reviews.
+const TICK: Duration = Duration::from_secs(8);
+/// A manifest that has waited for the air this much longer than the next makes the clock seem to gain.
+const MOST_GAINED_TICKS: u8 = 4;
+
 /// Of a modem's duty, for the manifests that no texts have paid for, and as much for the probes of each relay.
 const SHARE: f64 = 0.01;
 
@@ -66,7 +71,7 @@ pub fn mates(graph: &Graph, node: NodeId) -> impl Iterator<Item = NodeId> {
 
 /// It speaks for the texts whose fingerprints begin with a byte from `first` to `last`.
 pub struct Manifest<'a> {
-    salt: u8,
+    pub salt: u8,
     first: u8,
     last: u8,
     filter: &'a [u8],
@@ -78,6 +83,13 @@ impl<'a> Manifest<'a> {
         Some(Self { salt, first, last, filter })
     }
 
+    /// The least time that the relay's store has failed to count, since a manifest with that salt was heard so long ago. It
+    /// misses whole turns of the salt, which take 34 minutes.
+    pub fn uncounted_since(&self, salt: u8, ago: Duration) -> Duration {
+        let most = salt.wrapping_add(ticks(ago)).wrapping_add(MOST_GAINED_TICKS);
+        TICK * most.wrapping_sub(self.salt).saturating_sub(MOST_GAINED_TICKS + 1).into()
+    }
+
     /// `None` if it doesn't speak for this text.
     pub fn may_hold(&self, text: Fingerprint) -> Option<bool> {
         let is_set = |(byte, mask): (usize, u8)| self.filter[byte] & mask != 0;
@@ -85,6 +97,10 @@ impl<'a> Manifest<'a> {
             .contains(&part_of(text))
             .then(|| bit_of(text, self.salt, self.filter.len()).is_some_and(is_set))
     }
+}
+
+fn ticks(span: Duration) -> u8 {
+    (span.as_secs() / TICK.as_secs()) as u8
 }
 
 fn part_of(text: Fingerprint) -> u8 {
@@ -126,7 +142,6 @@ struct Account {
     sent_at: Option<Instant>,
     /// Where the next begins, if the last had no room for all.
     next_part: u8,
-    salt: u8,
 }
 
 struct Held {
@@ -211,9 +226,16 @@ impl Manifests {
         self.accounts.iter().filter(|(_, account)| account.is_overdue).map(|(&port, _)| port)
     }
 
-    pub fn compose(&mut self, now: Instant, port: PortId, most_bytes: usize) -> Option<Bytes> {
+    /// `uptime` is the store's.
+    pub fn compose(
+        &mut self,
+        now: Instant,
+        uptime: Duration,
+        port: PortId,
+        most_bytes: usize,
+    ) -> Option<Bytes> {
         let account = self.accounts.get_mut(&port).filter(|account| account.wanted_since.is_some())?;
-        let news = account.compose(now, most_bytes.checked_sub(HEADER_BYTES)?)?;
+        let news = account.compose(now, ticks(uptime), most_bytes.checked_sub(HEADER_BYTES)?)?;
         self.revision += 1;
         Some(news)
     }
@@ -243,7 +265,7 @@ impl Account {
         self.is_overdue = is_owed || self.wanted_since.is_some_and(|since| now - since >= LINGER);
     }
 
-    fn compose(&mut self, now: Instant, room_bytes: usize) -> Option<Bytes> {
+    fn compose(&mut self, now: Instant, salt: u8, room_bytes: usize) -> Option<Bytes> {
         let first = self.next_part;
         let wanted_bytes = filter_bytes(self.held.iter().filter(|held| part_of(held.text) >= first).count());
         let bytes = wanted_bytes.min(room_bytes);
@@ -253,10 +275,9 @@ impl Account {
         }
         let further = usize::from(u8::MAX - first);
         let last = first + (further * bytes).checked_div(wanted_bytes).unwrap_or(further) as u8;
-        self.salt = self.salt.wrapping_add(1);
         let mut filter = vec![0; bytes];
         for held in self.held.iter_mut().filter(|held| (first..=last).contains(&part_of(held.text))) {
-            let (byte, mask) = bit_of(held.text, self.salt, bytes)?;
+            let (byte, mask) = bit_of(held.text, salt, bytes)?;
             filter[byte] |= mask;
             (held.since, held.listings) = (now, held.listings.saturating_add(1));
         }
@@ -265,7 +286,7 @@ impl Account {
             (self.passed, self.stale_since, self.wanted_since, self.is_overdue) = (0, None, None, false);
             self.owed_at.retain(|&at| now < at);
         }
-        Some([&[TOPIC, self.salt, first, last], &filter[..]].concat().into())
+        Some([&[TOPIC, salt, first, last], &filter[..]].concat().into())
     }
 }
 
@@ -290,10 +311,10 @@ mod tests {
                 listings: 0,
             });
             let mut account = Account { held: listed.collect(), ..Account::default() };
-            for _ in 0..6 {
+            for salt in 1..=6 {
                 (account.wanted_since, account.is_overdue) = (Some(Instant::ZERO), true);
                 while account.wanted_since.is_some() {
-                    let news = account.compose(Instant::ZERO, room_bytes).unwrap();
+                    let news = account.compose(Instant::ZERO, salt, room_bytes).unwrap();
                     assert!(news.len() <= HEADER_BYTES + room_bytes);
                     let manifest = Manifest::decode(&news).unwrap();
                     assert!(held.iter().all(|&text| manifest.may_hold(text) != Some(false)));

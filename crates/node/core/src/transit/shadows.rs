@@ -62,6 +62,8 @@ struct Neighbour {
     silent_since: Option<Instant>,
     /// When it started again with texts waiting there, until a manifest shows that it still has its disk.
     started_at: Option<Instant>,
+    /// Of the last manifest that was believed.
+    salt: Option<(Instant, u8)>,
 }
 
 struct Shadow {
@@ -70,6 +72,15 @@ struct Shadow {
     handed_at: Instant,
     is_own: bool,
     is_listed: bool,
+}
+
+impl Neighbour {
+    /// A store writes its clock down with each bundle, so one that has lost nothing resumes from the last handover or later.
+    fn has_older_disk(&self, now: Instant, manifest: &Manifest) -> bool {
+        let Some((start, (heard_at, salt))) = self.started_at.zip(self.salt) else { return false };
+        let last = self.shadows.iter().map(|shadow| shadow.handed_at).filter(|&at| at < start).max();
+        last.is_some_and(|last| manifest.uncounted_since(salt, now - heard_at) > start - last + CROSSING)
+    }
 }
 
 impl Shadow {
@@ -122,6 +133,7 @@ impl Shadows {
             is_down: false,
             silent_since: None,
             started_at: None,
+            salt: None,
         };
         self.neighbours.entry(way).or_insert_with(new).shadows.push(shadow);
         self.next_review.get_or_insert(now + REVIEW_EVERY);
@@ -163,7 +175,10 @@ impl Shadows {
 
     pub fn hear(&mut self, now: Instant, hop: Hop, manifest: &Manifest) {
         let Some(neighbour) = self.neighbours.get_mut(&Way::Handed(hop)) else { return };
-        neighbour.started_at = None;
+        if neighbour.has_older_disk(now, manifest) {
+            return;
+        }
+        (neighbour.started_at, neighbour.salt) = (None, Some((now, manifest.salt)));
         neighbour.shadows.retain_mut(|shadow| {
             let may_hold = manifest.may_hold(shadow.text);
             shadow.is_listed |= may_hold == Some(true);
