@@ -1,4 +1,4 @@
-# A deaf modem with no mail of its own is not reset for minutes
+# A deaf modem with no mail of its own was not reset for minutes
 
 **Found by** a tester, which is a model, on real processes.
 
@@ -6,4 +6,10 @@
 
 **Cause.** A node finds its deafness by eight frames with none heard, and an idle node sends ever more seldom.
 
-**It is open,** and no fix has been tried. A node could probe a neighbour when it has heard nothing for some minutes, which costs airtime on every quiet channel. Its script is expected to fail.
+**Fix.** A modem that has heard no frame for 150 s probes the neighbour that it heard last (`Radio::check_hearing`). If no answer comes, the usual tries make up the eight frames. The daemon asks for this. The simulator doesn't, as its receivers never hang.
+
+**What was passed over.** A reset after each silence needs no air, but detaches a sound modem for seconds every few minutes, and each return says hello twice.
+
+**Tests.** The script, and `a_modem_that_has_long_heard_nothing_asks_for_an_answer_within_a_small_part_of_its_duty` in `harbor-radio`.
+
+**Cost.** Two short frames every 150 s on a channel that is otherwise silent, and at most 1% of a modem's duty, so at 1% duty a hang takes over ten minutes to find. Simulated figures lack that air. An idle node now also finds that such a neighbour is off, and tells the region.

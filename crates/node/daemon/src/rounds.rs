@@ -62,6 +62,7 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
         if told.replace(state.clone()) != Some(state) {
             remote.0.send(Event::Input(Input::Machine(machine))).await.ok()?;
         }
+        remote.0.send(Event::Input(Input::CheckHearing)).await.ok()?;
         tokio::time::sleep(ROUND_EVERY).await;
     }
 }

@@ -129,6 +129,7 @@ impl<D: Disk> Stack<D> {
                 }
                 self.radio.handle_modem(now, channel, event);
             }
+            Input::CheckHearing => self.radio.check_hearing(now),
             Input::File(request) => self.stick.handle(now, request, self.bulletins.spread.get_mut()),
             Input::App(connection, packet) => {
                 if let Some(packet) = self.bulletins.handle_app(now, connection, packet) {

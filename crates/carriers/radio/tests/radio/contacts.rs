@@ -79,6 +79,24 @@ fn a_probe_that_the_node_asks_for_is_reported_either_way() {
 }
 
 #[test]
+fn a_modem_that_has_long_heard_nothing_asks_for_an_answer_within_a_small_part_of_its_duty() {
+    for (duty, probes) in [(0.1, 12..=24), (0.01, 1..=6)] {
+        let mut rig = Rig::pair(1, |channel| channel.duty = duty);
+        rig.send_texts(0, 1, 1);
+        rig.finish(secs(60));
+        let frames = rig.frames.len();
+        for _ in 0..720 {
+            for node in 0..2 {
+                let now = rig.now;
+                rig.radio(node).check_hearing(now);
+                rig.run(Duration::from_millis(2500));
+            }
+        }
+        assert!(probes.contains(&((rig.frames.len() - frames) / 2)), "{}", rig.frames.len() - frames);
+    }
+}
+
+#[test]
 fn collisions_with_hidden_terminals_take_no_contact_down() {
     for (seed, kind) in (0..).zip([ModemKind::Ideal, ModemKind::Sx1262, ModemKind::RNode].repeat(3)) {
         let mut region = region(&[&(0..12).collect::<Vec<_>>()]);
