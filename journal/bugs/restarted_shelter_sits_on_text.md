@@ -1,11 +1,15 @@
-# A restarted shelter sits on a text for one who has gone home across the border
+# A restarted shelter sat on a text for one who had gone home across the border
 
 **Found by** a tester, which is a model, on real processes.
 
-**How it shows.** An evacuee goes home during a cut of the border. The refuge forwards her mail to the shelter that she has left, which restarts. Once the border is back, the text takes about two minutes, where one is promised.
+**How it showed.** An evacuee went home during a cut of the border. The refuge forwarded her mail to the shelter that she had left, which restarted. Once the border was back, the text took about two minutes, where one is promised.
 
-**Cause.** Not traced. A node that has restarted sends no roll until a visitor attaches, so it doesn't hear that she has gone.
+**Cause.** A shelter learns that a visitor from abroad has gone by the reply to its roll. It kept the list of homes that are owed rolls only in memory, and began it again only when a visitor attached.
 
-**What failed.** Asking her keeper whenever routes change and links lead to her home. The script still failed. The same story passes in the simulator with or without that, but has no refuge there.
+**Fix.** At its start it takes that list from the visitors on its disk (`Refreshes::resume`).
 
-**It is open.** Its script is expected to fail.
+**What failed.** Asking her keeper whenever routes change and links lead to her home. The script still failed.
+
+**Test.** The script.
+
+**Cost.** A restarted shelter goes on sending the rolls that it would have sent. It speaks for a day from its start for each absent visitor from abroad whom no keeper says to have gone.

@@ -46,6 +46,7 @@ pub struct Refreshes {
     /// The homes that have visitors here.
     homes: BTreeMap<NodeId, Refresh>,
     next_watch: Instant,
+    has_resumed: bool,
     /// By the homes' county, when a border will have taken their last refreshes.
     taken_at: BTreeMap<Option<CountyCode>, Instant>,
 }
@@ -122,8 +123,19 @@ impl Refreshes {
         }
     }
 
+    /// Only a reply to a roll tells a shelter that a visitor from abroad has gone, so its rolls must outlast a restart.
+    fn resume<D>(&mut self, cx: &mut Context<D>) {
+        let visitors = cx.directory.after(None).filter(|(_, it)| it.home.is_abroad() && is_staying(cx, it));
+        for home in BTreeSet::from_iter(visitors.map(|(_, it)| it.home)) {
+            self.expect(cx, home);
+        }
+    }
+
     /// The visitors to tell of now. A mere refresh waits until the shelter `is_idle`.
     pub fn poll<D>(&mut self, cx: &mut Context<D>, is_idle: bool) -> Vec<Visitor> {
+        if !std::mem::replace(&mut self.has_resumed, true) {
+            self.resume(cx);
+        }
         if self.deadline().is_none_or(|at| cx.now < at) {
             return Vec::new();
         }
