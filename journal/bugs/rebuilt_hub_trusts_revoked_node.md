@@ -14,4 +14,4 @@
 
 **Cost.** Mail goes round a node whose key is being renewed from the moment that the plan arrives.
 
-**What is left.** Until some neighbour brings the later plan, a node that has lost both of its folders doesn't know of it. A second reader, which is a model, pointed out that its residents' apps do, and `rebuilt_hub_ignores_apps_plan` shows that. Having each app publish its plan at an older gateway was weighed and not built. An app would need to remember that a gateway had had that plan, or it would leak one that the operator is holding back. It would also carry a retuning plan to one node beyond a cut, away from the rest of its channel.
+**What is left.** A node that has lost both of its folders doesn't know of the later plan until a neighbour or [an app](rebuilt_hub_ignores_apps_plan.md) brings it.

@@ -1,4 +1,5 @@
-//! Takes newer plans from the app's node, and gives it one for the whole network when the operator says so.
+//! Takes newer plans from the app's node. It gives it one for the whole network when the operator says so, or when that plan
+//! has spread already and this node has missed or lost it.
 
 use harbor_bundle::app::{BulletinId, BulletinRequest, ToNode};
 use harbor_region::Plan;
@@ -6,6 +7,9 @@ use harbor_region::delta::{self, Base, LARGEST_SPREAD_PLAN_BYTES};
 
 use super::{Engine, Order};
 use crate::api::{Cause, Problem, Room};
+
+/// The serial of the app's last plan that a gateway had too. Any other may be one that the operator is holding back.
+const SPREAD_KEY: &str = "spread plan.1";
 
 impl Engine {
     /// The node answers with a step towards its newest plan, or else with that plan's serial.
@@ -33,11 +37,24 @@ impl Engine {
 
     pub(super) fn hear_of_plan(&mut self, serial: u64) {
         let is_news = self.status.gateway_plan.replace(serial) != Some(serial);
-        if is_news && self.region.as_ref().is_some_and(|region| region.plan.serial < serial) {
+        let own = self.region.as_ref().map(|region| region.plan.serial);
+        if is_news && own.is_some_and(|own| own < serial) {
             self.held.await_plan(self.now);
-            self.ask_for_plan();
-        } else {
-            self.held.end_wait();
+            return self.ask_for_plan();
+        }
+        self.held.end_wait();
+        let Some(own) = own.filter(|_| !self.is_at_host()) else { return };
+        let name = own.to_string();
+        let has_spread = self.memo(SPREAD_KEY).as_ref() == Some(&name);
+        if serial == own && !has_spread {
+            _ = self.set_memo(SPREAD_KEY, &name);
+        } else if serial < own
+            && is_news
+            && has_spread
+            && let Ok(Some(signed)) = self.signed_plan()
+            && signed.len() <= LARGEST_SPREAD_PLAN_BYTES
+        {
+            self.orders.push_back(Order::Send(ToNode::Bulletin(BulletinRequest::Publish(signed.into()))));
         }
     }
 

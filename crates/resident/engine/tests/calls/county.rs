@@ -51,7 +51,8 @@ pub struct County {
     /// How far the gateways' clocks are behind, and ahead.
     pub gateways_behind: Duration,
     pub gateways_ahead: Duration,
-    signed: (Arc<Plan>, Vec<u8>),
+    /// What nodes start on.
+    pub signed: (Arc<Plan>, Vec<u8>),
     keys: Vec<NodeKeys>,
     nodes: Vec<Node>,
     pub apps: Vec<App>,

@@ -190,3 +190,26 @@ fn a_dispatcher_who_is_listed_with_another_home_is_told_and_calls_go_elsewhere_a
     let is_told = |who| county.engine(who).status().me.as_ref().unwrap().is_listed_elsewhere;
     assert_eq!([maria, pat].map(is_told), [true, false]);
 }
+
+#[test]
+fn an_app_brings_a_rebuilt_gateway_its_plan_unless_that_is_being_held_back() {
+    for was_published in [true, false] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        let first = county.signed.clone();
+        if was_published {
+            county.publish();
+        } else {
+            county.plan.serial += 1;
+            county.signed.1 = county.operator.sign(&county.plan);
+            county.hand_plan_to(ana);
+        }
+        county.run_s(5);
+        [maria, dev, pat, ana].into_iter().for_each(|who| county.stop(who));
+        county.signed = first;
+        county.wipe_nodes();
+        county.start(ana);
+        county.run_s(5);
+        let serial = county.engine(ana).status().gateway_plan;
+        assert_eq!(serial, Some(county.plan.serial - u64::from(!was_published)));
+    }
+}
