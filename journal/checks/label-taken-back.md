@@ -1,7 +1,19 @@
-# The checker fails a label that a clock has taken back
+# The checker asked for labels that no clock could give
 
-Seed 710502, with borders, fails as "neither delivered nor reported expired in time". Its sender's app says "overdue" on time. Its clock is then put back an hour, so it withdraws the label, as the manual says. The text is delivered later. The checker drops the allowance for the app's own count once a label is withdrawn, so the fault seems to be the checker's.
+## A label that a clock has taken back
 
-We kept that allowance wherever the sender's clock was put back after the label, and the shrunk trial passed. A second model found that too lenient, as a step of 1 s hours later excused any withdrawal. It was undone, and the seed still fails.
+Seed 710502, with borders, failed as "neither delivered nor reported expired in time". Its sender's app says "overdue" on time. Its clock is then put back an hour, so it withdraws the label, as the manual says. The text is delivered later. The checker dropped the allowance for the app's own count once a label was withdrawn.
 
-The right rule excuses a withdrawal only if a backward step lies between the label and that moment, and leaves the clock before the expiry.
+We first kept that allowance wherever the sender's clock was put back after the label. A second model found that too lenient, as a step of 1 s hours later excused any withdrawal, and it was undone.
+
+The rule now excuses a withdrawal only if the label came in time, a backward step lies between the two, and the steps since the send leave the clock short of the expiry. The label is due again when that clock comes to the expiry, and the end is still due by the app's own count.
+
+## Time that a restore has hidden
+
+In seeds 700675 and 800728 a restored app had no gateway, so only its device's clock could tell of the time since the backup. In the first that clock was 90 s slow at the send, and the app waits for such a lag, as putting it right is no sign that time has passed. In the second it was put back an hour after the restore. The checker allowed only for steps between the send and the restore.
+
+It now also allows for a lag at the send, and for steps back until the expiry. That holds only until the app has a gateway, and never for longer than the restore can have hidden. Seed 700519, whose app has one, [still fails](../bugs/restore_and_two_clocks_delay_expiry.md).
+
+## A link that a lossy spell has stalled
+
+In seed 701013 a link lost 80% of its packets until the calm, and came up 88 s after that. The simulated link holds all its connections behind a packet whose timer has doubled to 107 s. The check of waits now counts a link as sound from 120 s after such a spell.

@@ -1,5 +1,6 @@
 //! Takes a history's events, and reaches the verdict.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ pub struct Options {
     /// These residents' apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
     pub untold: Vec<ResidentId>,
     /// When a resident's device has its clock set, and by how many seconds. Their app may then call a message overdue early,
-    /// and a step back hides that much of a backup's age.
+    /// and a step back hides that much of a backup's age. While the app has no gateway, so does a lag at the send, or a later step.
     pub clock_steps: Vec<(Duration, ResidentId, i64)>,
     /// The scenario may end while a call has no way to a desk, or even to a node. It is then only unshown.
     pub calls_may_wait: bool,
@@ -175,21 +176,47 @@ impl<'a> Checker<'a> {
             self.findings.add(Fault::ReplacedWithoutCause, || entry.describe());
         }
         let rules = self.rules_for(entry);
-        rules.record(&mut self.ledger.entries[index], at, answer, &mut self.findings);
+        let is_taken_back =
+            matches!(answer, Answer::Overdue(false)) && entry.overdue <= rules.label_due(entry);
+        let again = is_taken_back.then(|| self.overdue_again(entry, at)).flatten();
+        let entry = &mut self.ledger.entries[index];
+        entry.overdue_again = again.unwrap_or(entry.overdue_again);
+        rules.record(entry, at, answer, &mut self.findings);
+    }
+
+    /// For a label that is taken back now: when its sender's clock will come to the expiry. `None` unless that clock has
+    /// been put back since the label, to before the expiry.
+    fn overdue_again(&self, entry: &Entry, now: Micros) -> Option<Micros> {
+        let own = self.options.clock_steps.iter().filter(|step| step.1 == entry.from);
+        let mut steps = Vec::from_iter(own.map(|&(at, _, shift_s)| (micros(at), shift_s)));
+        steps.retain(|&(at, _)| at > entry.sent);
+        steps.sort_by_key(|&(at, _)| at);
+        let (past, later) = steps.split_at(steps.partition_point(|&(at, _)| at <= now));
+        let after =
+            |expiry: Micros, shift_s: i64| expiry.saturating_add_signed(shift_s.saturating_mul(-1_000_000));
+        let expiry = after(entry.expiry, past.iter().map(|&(_, shift_s)| shift_s).sum());
+        let is_put_back = past.iter().any(|&(at, shift_s)| shift_s < 0 && at >= entry.overdue);
+        let step = |expiry, &(at, shift_s)| if at < expiry { after(expiry, shift_s).max(at) } else { expiry };
+        (is_put_back && now < expiry).then(|| later.iter().fold(expiry, step))
     }
 
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
-        let before_restore = entry.sent..=restored.unwrap_or(0);
-        let steps = self.options.clock_steps.iter();
-        let put_back: Micros = steps
-            .filter(|&&(at, who, shift_s)| {
-                who == entry.from && shift_s < 0 && before_restore.contains(&micros(at))
-            })
-            .map(|(.., shift_s)| micros(Duration::from_secs(shift_s.unsigned_abs())))
-            .sum();
+        let restored_at = restored.unwrap_or(0);
+        let own = || self.options.clock_steps.iter().filter(|step| step.1 == entry.from);
+        let put_back = |span: RangeInclusive<Micros>| -> i64 {
+            own().filter(|step| span.contains(&micros(step.0))).map(|step| -step.2.min(0)).sum()
+        };
+        let unseen = |by_s: i64| {
+            micros(Duration::from_secs(by_s.unsigned_abs())).min(restored_at.saturating_sub(entry.sent))
+        };
+        // With no gateway to prove the time that a restore has hidden, only the device's clock can tell of it.
+        let lag_s = -own().filter(|step| micros(step.0) < entry.sent).map(|step| step.2).sum::<i64>().min(0);
+        let alone = unseen(lag_s + put_back(entry.sent..=entry.expiry.max(restored_at)));
+        let attached_at = self.ledger.presence.next_attached(entry.from, restored_at);
         SenderRules {
-            unseen: put_back.min(before_restore.end().saturating_sub(entry.sent)),
+            unseen: unseen(put_back(entry.sent..=restored_at))
+                .max(alone.min(attached_at.saturating_sub(entry.expiry))),
             running_since: self.ledger.running_since(entry.from),
             stores_fill: self.options.full_stores,
             is_untold: self.options.untold.contains(&entry.from),

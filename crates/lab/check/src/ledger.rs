@@ -51,6 +51,8 @@ pub(crate) struct Entry {
     pub expired: Micros,
     /// Since when it has been labelled so, unless that was taken back.
     pub overdue: Micros,
+    /// If a clock that was put back has undone a timely label, when that clock comes to the expiry again.
+    pub overdue_again: Micros,
     pub shown: Micros,
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
@@ -111,6 +113,7 @@ impl Entry {
             delivered: NEVER,
             expired: NEVER,
             overdue: NEVER,
+            overdue_again: 0,
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,

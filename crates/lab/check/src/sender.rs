@@ -20,7 +20,7 @@ pub(crate) enum Answer {
 }
 
 pub(crate) struct SenderRules {
-    /// What a clock that was put back before a restore has hidden of the message's age.
+    /// What a restore and a wrong clock have together hidden of the message's age.
     pub unseen: Micros,
     pub running_since: Micros,
     pub stores_fill: bool,
@@ -99,19 +99,30 @@ impl SenderRules {
         }
     }
 
+    /// When the first report of its expiry is due, by the true time.
+    fn due(&self, entry: &Entry) -> Micros {
+        entry.expiry + self.unseen + REPORT_WITHIN
+    }
+
+    /// When its label is due, by its sender's clock.
+    pub fn label_due(&self, entry: &Entry) -> Micros {
+        self.due(entry).max(entry.overdue_again + REPORT_WITHIN)
+    }
+
     /// Applies the rules that need the whole history, once `shown` is known.
     pub fn conclude(&self, entry: &Entry, ended: Micros, findings: &mut Findings) {
-        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + self.unseen + REPORT_WITHIN);
+        let (outcome, due) = (entry.delivered.min(entry.expired), self.due(entry));
+        let label_due = self.label_due(entry);
         // A restored app must say again how a message ended, unless the message is not in the backup.
         let is_owed_again = |restored: Micros| {
             entry.forgotten.min(entry.overdue) == NEVER
                 && !entry.memory.is_settled
-                && due.max(restored + REPORT_WITHIN) <= ended
+                && label_due.max(restored + REPORT_WITHIN) <= ended
         };
         // A label is no end. An app that keeps running counts the lifetime by itself.
         let counted =
             self.running_since.max(entry.sent).saturating_add(entry.expiry - entry.sent + REPORT_WITHIN);
-        let due_end = if entry.overdue <= due { counted.max(due) } else { due };
+        let due_end = counted.max(due).min(if entry.overdue <= label_due { NEVER } else { label_due });
         let is_late = due_end <= ended
             && due_end < outcome.min(entry.forgotten).min(entry.withheld).min(entry.replaced);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);

@@ -237,12 +237,49 @@ fn overdue_is_a_report_in_time_unless_it_is_taken_back() {
     with_draft().with(210.0, overdue(true)).with(220.0, overdue(false)).breaks(Fault::SilentlyDropped);
 }
 
+/// It is sent at 140 s and expires at 240 s. Its app must have counted the lifetime, and said so, by 360 s.
+#[test]
+fn a_label_may_be_taken_back_only_while_a_clock_that_was_put_back_is_short_of_the_expiry() {
+    let overdue = |is_so| What::Overdue { id: MessageId::Number(5), is_so };
+    let undone = || with_draft().with(240.0, overdue(true)).with(250.0, overdue(false));
+    let play = |end_s| undone().with(end_s, expired(5));
+    play(350.0).setting_clock(250, ANA, -900).holds();
+    play(370.0).setting_clock(250, ANA, -900).breaks(Fault::SilentlyDropped);
+    for (at_s, who, shift_s) in [(250, BEN, -900), (230, ANA, -900), (260, ANA, -900), (245, ANA, -5)] {
+        play(304.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
+    }
+    // The label is due again when that clock comes to the expiry, whether it runs there or is set.
+    for steps in [&[(250, -20)][..], &[(250, -900), (260, 900)], &[(210, 880), (250, -900)]] {
+        let set = |play| steps.iter().fold(play, |play: Play, &(at_s, by)| play.setting_clock(at_s, ANA, by));
+        set(play(350.0)).with(315.0, overdue(true)).holds();
+        set(play(350.0)).with(325.0, overdue(true)).breaks(Fault::SilentlyDropped);
+    }
+    let late = with_draft().with(310.0, overdue(true)).with(320.0, overdue(false)).with(350.0, expired(5));
+    late.setting_clock(320, ANA, -900).breaks(Fault::SilentlyDropped);
+}
+
 #[test]
 fn a_clock_that_was_put_back_before_a_restore_excuses_only_the_time_that_it_hid() {
     let play = |at_s| with_draft().with(at_s, expired(5));
     play(350.0).setting_clock(160, ANA, -900).holds();
     play(370.0).setting_clock(160, ANA, -900).breaks(Fault::SilentlyDropped);
     for (at_s, who, shift_s) in [(160, BEN, -900), (160, ANA, -20), (100, ANA, -900), (210, ANA, -900)] {
+        play(350.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
+    }
+}
+
+#[test]
+fn a_slow_clock_excuses_what_a_restore_hid_only_until_a_gateway_can_prove_that() {
+    let go = |node| Action::Move { resident: ANA, node };
+    let play = |at_s| with_draft().after(190.0, go(None)).with(at_s, expired(5));
+    for step_s in [100, 210] {
+        play(350.0).setting_clock(step_s, ANA, -900).holds();
+        play(370.0).setting_clock(step_s, ANA, -900).breaks(Fault::SilentlyDropped);
+        play(350.0).setting_clock(step_s, ANA, -20).breaks(Fault::SilentlyDropped);
+        let returns = play(350.0).after(260.0, go(Some(harbor_region::NodeId(0))));
+        returns.setting_clock(step_s, ANA, -900).breaks(Fault::SilentlyDropped);
+    }
+    for (at_s, who, shift_s) in [(210, BEN, -900), (100, ANA, 900), (250, ANA, -900)] {
         play(350.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
     }
 }
