@@ -49,4 +49,5 @@ pub use outlook::Hindrance;
 pub use queues::Waiting;
 pub use router::Router;
 pub use search::{Journey, Step};
+pub use watch::Crowded;
 pub use wire::{CONTROL_TOPIC, DATAGRAM_TOPIC, Error, lifetime};

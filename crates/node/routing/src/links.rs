@@ -24,7 +24,7 @@ pub(crate) enum State {
     Survived,
     /// Up, and it is fiber, of which none is down any more. This one word goes ahead of the news of each link.
     Restored,
-    /// Up, but it has dropped repeatedly of late.
+    /// Up, but it has dropped repeatedly of late, or this end has no room for texts that would pass.
     Unstable,
     /// Up, through another make of bundle node.
     Foreign,

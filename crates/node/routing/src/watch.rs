@@ -17,6 +17,13 @@ const FLAP_MEMORY: Duration = Duration::from_secs(30);
 /// After a start, links have this long to come up before the air is told that they are down.
 const START_UP: Duration = Duration::from_secs(10);
 
+/// The least that a node has had no room to pass on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Crowded {
+    Files,
+    Texts,
+}
+
 #[derive(Default)]
 struct Link {
     is_up: bool,
@@ -34,8 +41,8 @@ pub(crate) struct Watch {
     started: Instant,
     /// This node can't take custody, so others should go round it where they can.
     pub is_ailing: bool,
-    /// The same for files alone.
-    pub is_crowded: bool,
+    /// The same where it only lacks room.
+    pub crowded: Option<Crowded>,
     /// When time alone may change a state.
     pub deadline: Option<Instant>,
 }
@@ -45,7 +52,7 @@ impl Watch {
         let ports = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
         let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
         let links = hops.map(|hop| (hop, Link::default())).collect();
-        Self { links, started: now, is_ailing: false, is_crowded: false, deadline: None }
+        Self { links, started: now, is_ailing: false, crowded: None, deadline: None }
     }
 
     /// True if a session has begun or ended, also one beyond a foreign bundle node.
@@ -96,10 +103,10 @@ impl Watch {
             };
             let state = match link.is_up && (link.is_heard || graph.crosses_border(hop)) {
                 true if self.is_ailing => State::Ailing,
-                true if now < link.unstable_until => State::Unstable,
+                true if now < link.unstable_until || self.crowded == Some(Crowded::Texts) => State::Unstable,
                 true => word
                     .filter(|_| layout.is_fragile())
-                    .or(self.is_crowded.then_some(State::Crowded))
+                    .or(self.crowded.map(|_| State::Crowded))
                     .unwrap_or(State::Up),
                 false if is_expected => State::Down,
                 false => State::Closed,

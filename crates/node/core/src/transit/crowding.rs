@@ -1,9 +1,9 @@
-//! Files that would pass through a store with little room.
+//! Files and texts that would pass through a store with little room.
 
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_routing::Journey;
+use harbor_routing::{Crowded, Journey};
 use harbor_store::{Disk, Key};
 
 use super::{Transit, journey};
@@ -12,14 +12,15 @@ use crate::custody::{Claim, Custody, Place, Role, is_file};
 
 /// A file that has been refused for this long waits for something other than its turn.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
-/// Files have had no room for this long before others are told, and for at most so long after the last was refused.
+/// They have had no room for this long before others are told, and for at most so long after the last was refused.
 const HOLD_DOWN: Duration = Duration::from_secs(20);
 const LAPSE: Duration = Duration::from_secs(600);
 
-/// The files for other nodes that this one has had no room for.
+/// The mail for other nodes that this one has had no room for.
 #[derive(Default)]
 pub struct Crowding {
-    shortage: Option<Shortage>,
+    /// Of texts, and of files.
+    shortages: [Option<Shortage>; 2],
     /// When a link of this node last came up. What was stuck before that may be so no more.
     pub linked_at: Instant,
 }
@@ -32,18 +33,20 @@ struct Shortage {
 
 impl Crowding {
     pub fn note_refusal(&mut self, now: Instant, sealed_bytes: u64) {
-        if is_file(sealed_bytes) {
-            let shortage =
-                self.shortage.get_or_insert(Shortage { since: now, last: now, least_bytes: sealed_bytes });
-            (shortage.last, shortage.least_bytes) = (now, shortage.least_bytes.min(sealed_bytes));
-        }
+        let first = Shortage { since: now, last: now, least_bytes: sealed_bytes };
+        let shortage = self.shortages[usize::from(is_file(sealed_bytes))].get_or_insert(first);
+        (shortage.last, shortage.least_bytes) = (now, shortage.least_bytes.min(sealed_bytes));
     }
 
-    /// Whether files should go round this node.
-    pub fn review<D: Disk>(&mut self, now: Instant, custody: &Custody<D>) -> bool {
-        self.shortage
-            .take_if(|it| now - it.last >= LAPSE || custody.has_room_to_pass(Claim::Bulk, it.least_bytes));
-        self.shortage.as_ref().is_some_and(|it| it.last - it.since >= HOLD_DOWN)
+    /// What should go round this node.
+    pub fn review<D: Disk>(&mut self, now: Instant, custody: &Custody<D>) -> Option<Crowded> {
+        let [of_texts, of_files] = self.shortages.each_mut().map(|shortage| {
+            shortage.take_if(|it| {
+                now - it.last >= LAPSE || custody.has_room_to_pass(Claim::Bulk, it.least_bytes)
+            });
+            shortage.as_ref().is_some_and(|it| it.last - it.since >= HOLD_DOWN)
+        });
+        of_texts.then_some(Crowded::Texts).or(of_files.then_some(Crowded::Files))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
-//! `passed` what a neighbour has only in memory, `crowding` the files that this node has little room for, and
+//! `passed` what a neighbour has only in memory, `crowding` the mail that this node has little room for, and
 //! `standoffs` parts two nodes that wait on each other. `stuck` tells the operator of an emergency that can't leave.
 //! After a hop by radio a text stays among the `shadows`, until the next node's `manifests` show that it has gone on.
 //! One that has nobody behind it is sent in a `hurry`.

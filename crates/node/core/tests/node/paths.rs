@@ -208,6 +208,35 @@ fn a_photo_goes_round_a_relay_for_as_long_as_that_is_full() {
     }
 }
 
+#[test]
+fn a_text_goes_round_a_relay_for_as_long_as_that_holds_more_than_its_quota() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (0, 3, WIFI), (3, 4, WIFI), (4, 2, WIFI)];
+    let mut rig = Rig::new(region(&[64, 2, 64, 64, 64], &links));
+    let (ann, bob, gone) = (rig.resident(0), rig.resident(2), rig.resident(1));
+    rig.detach(gone);
+    let mut waiting = Vec::new();
+    for neighbour in [0; 12].map(|_| rig.resident(1)) {
+        waiting.extend(
+            [0; 11].map(|_| (neighbour, rig.send(neighbour, gone, Class::Normal, 8000).unwrap().id())),
+        );
+    }
+    rig.run_s(5);
+    rig.plan = Arc::new(Plan::with_seeded_keys(region(&[64, 1, 64, 64, 64], &links), 1).0);
+    rig.restart(1);
+    rig.run_s(60);
+    for is_full in [true, false] {
+        let (before, text) = (rig.tally(4, "received"), rig.send(ann, bob, Class::Normal, 100).unwrap());
+        rig.run_s(60);
+        assert_eq!((rig.apps[bob].copies_of(&text) > 0, rig.tally(4, "received") > before), (true, is_full));
+        rig.release(ann, text.id());
+        for (neighbour, id) in waiting.drain(..) {
+            rig.attach(neighbour, 1);
+            rig.release(neighbour, id);
+        }
+        rig.run_s(120);
+    }
+}
+
 fn stuck_for(rig: &mut Rig, node: usize) -> Option<(u64, String)> {
     let now = rig.now;
     rig.node(node).stuck_emergency(now).map(|stuck| (stuck.count, stuck.target))
