@@ -89,3 +89,34 @@ fn a_home_soon_hears_of_one_who_came_to_the_other_part_while_its_border_was_down
     story.go(120, BOB, 0);
     story.settles_by(300);
 }
+
+/// The last node of a row is Bob's home, and the first of that row has its part's only border.
+fn bob_goes_to_the_other_part(carrier: &str, row: u16, is_wiped: bool) {
+    let home = row + 1;
+    let mut links = vec![(0, 2, carrier), (0, 1, WIFI), (1, 2, WIFI)];
+    links.extend((2..home).map(|node| (node, node + 1, carrier)));
+    let mut story = Story::of_counties(&format!("ab{}", "a".repeat(row.into())), [1, home], &links, &[]);
+    story.sever(0);
+    story.at(20, Action::Move { resident: BOB, node: None });
+    if is_wiped {
+        let nodes = Vec::from_iter((2..=home).map(NodeId::numbered));
+        story.at(30, Action::Kill(nodes.clone()));
+        story.at(40, Action::Start { nodes, disk: StartDisk::Empty });
+    }
+    story.send(100, [ANN, BOB], 60);
+    story.go(120, BOB, 0);
+    story.send(200, [ANN, BOB], 60);
+    story.settles_by(300);
+}
+
+#[test]
+fn a_home_that_has_forgotten_a_resident_sends_her_mail_to_the_other_part() {
+    for (carrier, row) in [(FIBER, 1), (FIBER, 6), (WIFI, 1), (WIFI, 6)] {
+        bob_goes_to_the_other_part(carrier, row, true);
+    }
+}
+
+#[test]
+fn word_from_the_other_part_reaches_a_home_behind_a_border_node_that_never_knew_her() {
+    [FIBER, WIFI].into_iter().for_each(|carrier| bob_goes_to_the_other_part(carrier, 6, false));
+}

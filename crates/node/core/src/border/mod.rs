@@ -31,7 +31,7 @@ pub use impasses::{Impasse, Impasses, outlook_past_borders, review_impasses};
 pub use repeats::Repeats;
 pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};
-pub use sightings::{Sightings, follow_sighting, note_passing};
+pub use sightings::{Sightings, follow_sighting, note_passing, note_stranger, place_of_stranger};
 pub use surplus::Surplus;
 pub use ways::{
     Ways, by_way_of_home, may_be_in_other_part, send_spare_abroad, try_other_parts, turn_to_heir,

@@ -11,6 +11,7 @@ use harbor_store::Disk;
 use super::batches::{self, Batch, bundle, is_staying, post};
 use super::sealed::SEALED_DESK_NOTE_V1;
 use super::{Note, Whereabouts, crowds};
+use crate::border::note_stranger;
 use crate::context::Context;
 use crate::custody::Sender;
 
@@ -172,6 +173,9 @@ impl Whereabouts {
         for (key, stamp_ms, signature) in notes {
             let (id, signed) =
                 (Sender::of(&key), Signed { key, home: signed_home, at: signed_at, stamp_ms, signature });
+            if !names_counties && !home.is_abroad() && cx.directory.get(id).is_none() {
+                note_stranger(cx, id, home, at);
+            }
             // A neighbour may have kept an old note, which must not replace even a word that has lapsed.
             let is_welcome = cx.directory.get(id).map_or(names_counties, |known| {
                 known.home == home && known.note.as_ref().is_none_or(|note| note.stamp_ms <= stamp_ms)

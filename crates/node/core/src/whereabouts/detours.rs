@@ -15,7 +15,7 @@ use harbor_store::{Disk, Key};
 use super::Whereabouts;
 use super::batches::pass_on;
 use crate::apps::is_spare;
-use crate::border::send_spare_abroad;
+use crate::border::{place_of_stranger, send_spare_abroad};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
@@ -206,9 +206,10 @@ pub fn share_with_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) 
 pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
     let code = cx.routes.graph().plan().region.code()?;
     (entry.role != Role::Note && !entry.trail.dead_ends.contains(&Some(code))).then_some(())?;
-    for claimant in Vec::from_iter(cx.directory.claimants(entry.to)) {
-        let place = cx.routes.name_in_other_part(cx.now, claimant.at);
-        let doors = cx.routes.doors_to(cx.now, claimant.at).into_iter().filter(|&it| Some(it) != place);
+    let places = cx.directory.claimants(entry.to).map(|claimant| claimant.at);
+    for at in Vec::from_iter(places.chain(place_of_stranger(cx, entry.to))) {
+        let place = cx.routes.name_in_other_part(cx.now, at);
+        let doors = cx.routes.doors_to(cx.now, at).into_iter().filter(|&it| Some(it) != place);
         let sent =
             doors.filter_map(|it| send_spare_abroad(cx, key, entry, Course::to(it, Stage::Open))).count();
         if let Some(place) = place {
