@@ -18,21 +18,28 @@ fn known_issue_trial_214004122_settles_soon_after_its_backlog() {
     assert!(settled.as_secs() < 8 * 3600, "only late: all settled after {settled:?}");
 }
 
-/// Its reader has come to the other part of her own county. The cause is not traced.
+/// Its sender's app is put back, and then its own clock and its restarted gateway's are both set back by years.
 #[test]
-#[should_panic(expected = "was never shown")]
-fn known_issue_mail_follows_a_resident_to_the_other_part_of_her_county_after_many_faults() {
-    play_open("301582");
+#[should_panic(expected = "nor reported expired in time")]
+fn known_issue_an_expiry_is_on_time_though_a_restore_and_two_wrong_clocks_have_hidden_part_of_its_age() {
+    play_open("700519");
 }
 
-/// None of them is traced.
+/// A node doesn't read a disk that hangs, so it can't find that its mirror now has the only copy.
+#[test]
+#[should_panic(expected = "with a second disk in reach")]
+fn known_issue_a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again() {
+    play_open("700509");
+}
+
+/// It waits behind a mirror's copies of texts that had been delivered.
 #[test]
 #[should_panic(expected = "while links led to its recipient")]
 fn known_issue_no_mail_waits_beside_its_links_among_full_stores_and_large_files() {
     let kinds =
         "clocks restores callers disks pockets crowds check-ins groups waits full-stores large-files quotas";
     let kinds = Vec::from_iter(kinds.split(' ').map(|word| word.parse::<Harsh>().unwrap()));
-    for seed in [700_786, 700_898, 701_013, 700_261] {
+    for seed in [700_786, 700_898] {
         Trial::draw(seed).with(&kinds).script().play().unwrap_or_else(|failure| panic!("{failure}"));
     }
 }

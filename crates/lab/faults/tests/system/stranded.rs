@@ -42,11 +42,14 @@ pub fn pass_of(trial: &str) -> Pass {
 fn known_issue_a_trial_with_many_restores_settles_in_half_a_day() {
     let mut script = Script::load(&folder().with_file_name("late").join("21051351")).unwrap();
     // It takes 21 to 26 hours, as the dice fall.
-    for dice in 1..=6 {
+    let times = [1, 2, 3, 4, 5, 6].map(|dice| {
         script.settings.seed = dice;
-        let settled = script.play().unwrap_or_else(|failure| panic!("{failure}")).settled;
-        assert!(settled.as_secs() < 12 * 3600, "only late: all settled after {settled:?}");
-    }
+        match script.play() {
+            Ok(Pass { settled, .. }) | Err(Failure::Late { settled, .. }) => settled,
+            Err(worse) => panic!("{worse}"),
+        }
+    });
+    assert!(times.iter().all(|it| it.as_secs() < 12 * 3600), "only late: all settled after {times:?}");
 }
 
 #[test]
@@ -180,4 +183,24 @@ fn mail_for_a_visitor_finds_her_shelter_from_another_part_of_a_split_county() {
 #[test]
 fn mail_enters_the_other_part_of_a_split_county_far_from_its_target() {
     play_open("301137");
+}
+
+#[test]
+fn mail_follows_a_resident_to_the_other_part_of_her_county_after_many_faults() {
+    play_open("301582");
+}
+
+#[test]
+fn no_mail_waits_beside_its_links_for_a_relay_that_is_over_its_quota() {
+    play_open("700261");
+}
+
+#[test]
+fn the_check_of_waits_allows_for_a_link_that_a_lossy_spell_has_stalled() {
+    play_open("701013");
+}
+
+#[test]
+fn the_checker_asks_for_no_label_that_no_clock_could_give() {
+    ["710502", "700675", "800728"].into_iter().for_each(play_open);
 }
