@@ -41,7 +41,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits"),
                 )
             }
-            _ => _ = postcard::from_bytes::<Record>(body).map(|record| spread.restore(now, record)),
+            _ => _ = postcard::from_bytes::<Record>(body).map(|record| spread.restore(now, [record])),
         }
         now += Duration::from_secs(1 << (form >> 3 & 7));
         spread.drive(now);

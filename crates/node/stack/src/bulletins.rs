@@ -55,15 +55,16 @@ fn encode(record: &Record) -> Vec<u8> {
 
 impl Bulletins {
     pub fn open<D: Disk>(now: Instant, mut spread: Spread, node: &mut Node<D>) -> Self {
-        let mut stored = BTreeMap::new();
+        let (mut stored, mut records) = (BTreeMap::new(), Vec::new());
         for (key, bytes) in node.take_bulletin_records() {
             // One that can't be read may be a later version's, so it stays.
             let Ok(record) = postcard::from_bytes::<Record>(&bytes[1..]) else { continue };
             match stored.insert(record.id(), key) {
                 Some(twin) => node.store_mut().remove(twin),
-                None => spread.restore(now, record),
+                None => records.push(record),
             }
         }
+        spread.restore(now, records);
         let (unwritten, outdated, proving, attached, unconfirmed, plans_sent, plans_refused, outputs) =
             Default::default();
         let (spread, next_write) = (RefCell::new(spread), now);
@@ -268,8 +269,8 @@ impl Bulletins {
 }
 
 impl<D: Disk> crate::Stack<D> {
-    /// The records of all live alerts and of the plan that vouches for them, if those have changed. The driver keeps
-    /// them apart from the store.
+    /// The records of all live alerts, of the plan that vouches for them and of former alerters, if those have changed.
+    /// The driver keeps them apart from the store.
     pub fn poll_alerts(&mut self, now: Instant) -> Option<Vec<Vec<u8>>> {
         std::mem::take(&mut self.bulletins.have_alerts_changed).then_some(())?;
         let spread = self.bulletins.spread.get_mut();
@@ -281,6 +282,7 @@ impl<D: Disk> crate::Stack<D> {
         if let Some(signed) = spread.held_plans().pop().filter(|_| !records.is_empty()) {
             records.push(Record::Plan { delta: harbor_region::delta::between(None, &signed).into() });
         }
+        records.extend(spread.departures());
         Some(records.iter().map(encode).collect())
     }
 

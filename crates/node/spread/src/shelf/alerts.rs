@@ -68,18 +68,10 @@ fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
     Change::Keep(alert.id, record)
 }
 
-/// The Unix times at which the plan was signed, and at which this node had it. It may have been published long after.
-struct Departure {
-    signed_s: u64,
-    heard_s: Option<u32>,
-}
-
 pub struct Alerts {
     ledger: Ledger<Held>,
     /// The keys whose alerts hold, each with how much of its two allowances was in use at some time.
     keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
-    /// Those of them that the plan has left out.
-    left: BTreeMap<ResidentKey, Departure>,
     warnable: Nodes,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
@@ -90,7 +82,6 @@ impl Alerts {
         let mut alerts = Self {
             ledger: Ledger::default(),
             keys: BTreeMap::new(),
-            left: BTreeMap::new(),
             warnable: Nodes::new(),
             saved_at: Instant::ZERO,
         };
@@ -102,19 +93,13 @@ impl Alerts {
         let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
         self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
         self.warnable = warnable(&plan.region).collect();
-        let mut before = std::mem::take(&mut self.left);
-        let departure = |&key: &ResidentKey| {
-            let signed_s = plan.alerter_left_s(&key.0)?;
-            Some((key, Departure { signed_s, heard_s: before.remove(&key).and_then(|it| it.heard_s) }))
-        };
-        self.left = self.keys.keys().filter_map(departure).collect();
-        changes.extend(before.keys().map(|key| Change::Forget(BulletinId::of(&key.0))));
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
         self.review();
     }
 
-    fn review(&mut self) {
+    /// Call it after any inserts.
+    pub fn review(&mut self) {
         let passed = self.passed_beside(None);
         self.ledger.iter_mut().for_each(|(alert, held)| held.is_replaced = passed.contains(&alert.id));
     }
@@ -132,29 +117,8 @@ impl Alerts {
             .collect()
     }
 
-    pub fn lists(&self, alerter: &ResidentKey) -> bool {
-        self.keys.contains_key(alerter) && !self.left.contains_key(alerter)
-    }
-
-    pub fn date_departures(&mut self, unix_s: u32, changes: &mut VecDeque<Change>) {
-        for (key, departure) in self.left.iter_mut().filter(|(_, it)| it.heard_s.is_none()) {
-            departure.heard_s = Some(unix_s);
-            let record = Record::Departure { key: key.0, unix_s };
-            changes.push_back(Change::Keep(record.id(), record));
-        }
-    }
-
-    /// False unless the plan has left that key out.
-    pub fn recall_departure(&mut self, key: ResidentKey, unix_s: u32) -> bool {
-        self.left.get_mut(&key).map(|it| it.heard_s = Some(unix_s)).is_some()
-    }
-
-    /// A node that has missed a plan may take a new warning from someone whom that has left out. Only one that had the
-    /// plan by then can tell that from a warning which came before the plan was published.
-    pub fn is_begun_too_late(&self, alert: &Signed) -> bool {
-        let is_late =
-            |it: &Departure| it.signed_s.max(it.heard_s.unwrap_or(0).into()) <= alert.thread.begun_s.into();
-        self.left.get(&alert.thread.key).is_some_and(is_late) && alert.alert().warning.is_some()
+    pub fn believes(&self, alerter: &ResidentKey) -> bool {
+        self.keys.contains_key(alerter)
     }
 
     pub fn open(&self, bytes: Bytes) -> Result<Signed, Rejection> {
@@ -239,7 +203,6 @@ impl Alerts {
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
         let held = Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false };
         let displaced = self.ledger.insert(alert, held);
-        self.review();
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The bulletins that this node holds, and what its driver must do as they change.
 
 mod alerts;
+mod departures;
 mod plans;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::alerts::Ages;
 use self::alerts::Alerts;
+use self::departures::{Departures, Heard};
 use self::plans::Plans;
 use crate::bulletin::{Bulletin, Content};
 use crate::clocks::Clocks;
@@ -43,6 +45,12 @@ pub enum Record {
     Departure {
         key: [u8; 32],
         unix_s: u32,
+    },
+    /// That clock was so far ahead of its neighbours'.
+    DepartureAndLead {
+        key: [u8; 32],
+        unix_s: u32,
+        lead_s: u32,
     },
 }
 
@@ -77,6 +85,7 @@ pub enum Rejection {
 
 pub struct Shelf {
     pub alerts: Alerts,
+    pub departures: Departures,
     pub plans: Plans,
     pub clocks: Clocks,
     declined: VecDeque<BulletinId>,
@@ -92,8 +101,11 @@ pub struct Shelf {
 impl Shelf {
     pub fn new(plan: &Plan) -> Self {
         let (plans, clocks, declined, early, may_have_passed, undecided, changes) = Default::default();
+        let mut departures = Departures::default();
+        departures.follow(plan, &mut VecDeque::new());
         Self {
             alerts: Alerts::new(plan),
+            departures,
             plans,
             clocks,
             declined,
@@ -167,9 +179,13 @@ impl Shelf {
         let taken = match bulletin.unpack().ok_or(Rejection::Damaged)? {
             Content::Alert(bytes) => {
                 self.date_departures(now);
-                self.alerts.open(bytes).and_then(|signed| match self.alerts.is_begun_too_late(&signed) {
-                    true => Err(Rejection::Stale),
-                    false => self.take_alert(now, signed, bulletin),
+                let (own_s, whole_age) =
+                    (self.clocks.own_s(now), bulletin.is_age_whole.then(|| bulletin.age(now)));
+                self.alerts.open(bytes).and_then(|signed| {
+                    match self.departures.bars(&signed, own_s, whole_age) {
+                        true => Err(Rejection::Stale),
+                        false => self.take_alert(now, signed, bulletin),
+                    }
                 })
             }
             Content::Plan(delta) => self.plans.apply(&delta).and_then(|signed| self.take_plan(now, signed)),
@@ -189,6 +205,7 @@ impl Shelf {
         bulletin: Bulletin,
     ) -> Result<Bulletin, Rejection> {
         self.alerts.insert(now, signed.clone(), bulletin.clone(), None, &mut self.changes)?;
+        self.alerts.review();
         self.may_have_passed = true;
         self.alerts.charge(now, &signed, bulletin.age(now));
         self.alerts.save(now, signed.id, &mut self.changes);
@@ -207,24 +224,28 @@ impl Shelf {
 
     pub fn date_departures(&mut self, now: Instant) {
         // A record that waits for the driver's plan may have the date.
-        if let Some(unix_s) = self.clocks.own_s(now).filter(|_| self.undecided.is_empty()) {
-            self.alerts.date_departures(unix_s, &mut self.changes);
+        if self.undecided.is_empty() {
+            self.departures.date(now, &self.clocks, &mut self.changes);
         }
     }
 
     /// Takes its alerters from this plan.
     pub fn follow(&mut self, plan: &Plan) {
         self.alerts.follow(plan, &mut self.changes);
+        self.departures.follow(plan, &mut self.changes);
         self.clocks.retain(|node| plan.key(node).is_some());
         self.declined.clear();
         self.early.clear();
     }
 
-    /// Takes up a record at the start.
-    pub fn restore(&mut self, now: Instant, record: Record) {
-        if !self.take_record(now, &record) {
-            self.undecided.push(record);
+    /// Takes up the records at the start.
+    pub fn restore(&mut self, now: Instant, records: impl IntoIterator<Item = Record>) {
+        for record in records {
+            if !self.take_record(now, &record) {
+                self.undecided.push(record);
+            }
         }
+        self.alerts.review();
     }
 
     fn take_record(&mut self, now: Instant, record: &Record) -> bool {
@@ -232,8 +253,8 @@ impl Shelf {
             Record::Alert { signed, age_s } => (signed, *age_s, None),
             Record::AlertAndLead { signed, age_s, lead_s } => (signed, *age_s, Some(*lead_s)),
             Record::Plan { delta } => return self.plans.keep(delta, &mut self.changes),
-            Record::Departure { key, unix_s } => {
-                return self.alerts.recall_departure(ResidentKey(*key), *unix_s);
+            Record::Departure { .. } | Record::DepartureAndLead { .. } => {
+                return record.departure().is_some_and(|(key, heard)| self.departures.recall(key, heard));
             }
         };
         self.alerts.open(signed.clone()).is_ok_and(|signed| {
@@ -246,7 +267,7 @@ impl Shelf {
     pub fn held_plans(&self) -> Vec<Bytes> {
         let recorded = self.undecided.iter().filter_map(|record| match record {
             Record::Plan { delta } => delta::apply(Base { serial: 0, signed: &[] }, delta),
-            Record::Alert { .. } | Record::AlertAndLead { .. } | Record::Departure { .. } => None,
+            _ => None,
         });
         recorded.map(Bytes::from).chain(self.plans.signed()).collect()
     }
@@ -266,16 +287,27 @@ impl Shelf {
                 self.changes.push_back(Change::Forget(record.id()));
             }
         }
+        self.alerts.review();
     }
 }
 
 impl Record {
+    pub(crate) fn departure(&self) -> Option<(ResidentKey, Heard)> {
+        match *self {
+            Self::Departure { key, unix_s } => Some((ResidentKey(key), Heard { unix_s, lead_s: 0 })),
+            Self::DepartureAndLead { key, unix_s, lead_s } => {
+                Some((ResidentKey(key), Heard { unix_s, lead_s }))
+            }
+            _ => None,
+        }
+    }
+
     pub fn id(&self) -> BulletinId {
         match self {
             Self::Alert { signed: bytes, .. }
             | Self::AlertAndLead { signed: bytes, .. }
             | Self::Plan { delta: bytes } => BulletinId::of(bytes),
-            Self::Departure { key, .. } => BulletinId::of(key),
+            Self::Departure { key, .. } | Self::DepartureAndLead { key, .. } => BulletinId::of(key),
         }
     }
 }
@@ -288,5 +320,10 @@ mod tests {
     fn the_record_of_a_departure_is_read() {
         let sample = [&[3][..], &[7; 32], &[0xd0, 0x0f]].concat();
         assert_eq!(postcard::from_bytes(&sample), Ok(Record::Departure { key: [7; 32], unix_s: 2000 }));
+        let sample = [&[4][..], &[7; 32], &[0xd0, 0x0f, 99]].concat();
+        assert_eq!(
+            postcard::from_bytes(&sample),
+            Ok(Record::DepartureAndLead { key: [7; 32], unix_s: 2000, lead_s: 99 })
+        );
     }
 }

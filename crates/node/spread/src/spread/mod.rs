@@ -159,26 +159,33 @@ impl Spread {
         }
     }
 
-    /// Takes up a record at the start. One that is of no more use comes back as a [`Change::Forget`].
-    pub fn restore(&mut self, now: Instant, record: Record) {
+    /// Takes up the records at the start. One that is of no more use comes back as a [`Change::Forget`].
+    pub fn restore(&mut self, now: Instant, records: impl IntoIterator<Item = Record>) {
         self.deadline = Some(now);
-        self.shelf.restore(now, record);
+        self.shelf.restore(now, records);
     }
 
     /// A record of a log that was out of reach at the start. It is news, like a neighbour's.
     pub fn take_in(&mut self, now: Instant, record: Record) {
-        let bulletin = match record {
-            Record::Plan { delta } => Ok(Bulletin::of_plan(&delta)),
-            Record::Departure { .. } => return,
+        let taken = match record {
+            Record::Plan { delta } => self.shelf.take(now, Bulletin::of_plan(&delta)),
+            Record::Departure { .. } | Record::DepartureAndLead { .. } => {
+                let Shelf { departures, changes, .. } = &mut self.shelf;
+                record
+                    .departure()
+                    .into_iter()
+                    .for_each(|(key, heard)| departures.take_in(key, heard, changes));
+                self.deadline = Some(now);
+                return;
+            }
+            // This node has taken it once, so no departure bars it.
             Record::Alert { signed, age_s } | Record::AlertAndLead { signed, age_s, .. } => {
-                (self.shelf.alerts.open(signed))
-                    .map(|signed| Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into())))
+                let Ok(signed) = self.shelf.alerts.open(signed) else { return };
+                let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()));
+                self.shelf.take_alert(now, signed, bulletin)
             }
         };
-        if let Ok(bulletin) = bulletin {
-            let taken = self.shelf.take(now, bulletin);
-            _ = self.pass_on(now, taken, None);
-        }
+        _ = self.pass_on(now, taken, None);
     }
 
     /// A signed plan from the operator or an app.
@@ -199,10 +206,11 @@ impl Spread {
     ) -> Result<Option<Duration>, Rejection> {
         let signed = self.shelf.alerts.open(alert)?;
         let signer = signed.thread.key;
-        if !self.shelf.alerts.lists(sender) || signer != *sender && !signed.may_end_others() {
+        let is_listed = self.shelf.alerts.believes(sender) && !self.shelf.departures.contains(sender);
+        if !is_listed || signer != *sender && !signed.may_end_others() {
             return Err(Rejection::Forged);
         }
-        if self.shelf.alerts.is_begun_too_late(&signed) {
+        if self.shelf.departures.bars(&signed, self.shelf.clocks.own_s(now), None) {
             return Err(Rejection::Stale);
         }
         if !self.shelf.alerts.admits(&signed) {
@@ -221,6 +229,11 @@ impl Spread {
     /// The live ones, with their ages.
     pub fn alerts(&self, now: Instant) -> impl Iterator<Item = (&Signed, Ages)> {
         self.shelf.alerts.live_signed(now, &self.shelf.clocks)
+    }
+
+    /// The records of when this node learnt that each former alerter had left.
+    pub fn departures(&self) -> impl Iterator<Item = Record> {
+        self.shelf.departures.records()
     }
 
     pub fn held_plans(&self) -> Vec<Bytes> {

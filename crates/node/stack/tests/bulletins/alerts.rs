@@ -8,6 +8,7 @@ use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest};
 use harbor_file::{Output, Request};
 use harbor_modem::ModemEvent;
 use harbor_region::ChannelId;
+use harbor_region::NodeKind::{self, Gateway, Radio};
 use harbor_stack::Input;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -330,7 +331,7 @@ fn a_neighbour_who_comes_back_from_an_outage_and_says_nothing_has_the_alert_in_t
 #[test]
 fn an_app_is_told_of_a_neighbours_clock_for_as_long_as_that_is_ahead() {
     let mut region = chain(2);
-    region.nodes[0].kind = harbor_region::NodeKind::Gateway;
+    region.nodes[0].kind = Gateway;
     let (mut net, day) = (Net::new(&region), Duration::from_secs(24 * HOUR_S));
     let set_clock =
         |net: &mut Net, node, lead| net.give(node, Input::WallClock(net.now + lead - Instant::ZERO));
@@ -351,7 +352,7 @@ fn an_app_is_told_of_a_neighbours_clock_for_as_long_as_that_is_ahead() {
 #[test]
 fn a_fast_node_bounds_an_age_by_its_count_then_by_what_that_showed_and_else_by_its_neighbours() {
     let mut region = chain(3);
-    region.nodes[2].kind = harbor_region::NodeKind::Gateway;
+    region.nodes[2].kind = Gateway;
     let mut net = Net::new(&region);
     let set_clock = |net: &mut Net, node, lead_h: u64| {
         net.give(node, Input::WallClock(net.now + Duration::from_secs(lead_h * HOUR_S) - Instant::ZERO));
@@ -429,6 +430,89 @@ fn a_node_takes_a_warning_that_was_begun_before_it_heard_that_its_alerter_had_le
     net.sites[0].is_deaf = false;
     net.run(HOUR_S);
     assert_holds(&mut net, 1, &[&early]);
+    net.kill(0);
+    net.wipe(1);
+    assert_holds(&mut net, 1, &[&early]);
+}
+
+/// Node 1 takes a plan that leaves an alerter out, and node 0, of this `kind`, misses it. Her alerts there are from ten
+/// minutes before and after. Node 1's clock has one lead until `meanwhile`, and then the other. Returns which it takes.
+fn taken_from_a_former_alerter(kind: NodeKind, lead_s: [i64; 2], meanwhile: fn(&mut Net)) -> [bool; 2] {
+    let unix_s = |net: &Net| 100_000 + (net.now - Instant::ZERO).as_secs();
+    let set_clock = |net: &mut Net, node, lead_s| {
+        net.give(node, Input::WallClock(Duration::from_secs(unix_s(net).saturating_add_signed(lead_s))))
+    };
+    let mut region = chain(2);
+    region.nodes[0].kind = kind;
+    let (mut net, before) = (Net::new(&region), plan(&region, 1));
+    region.alerters.remove(0);
+    let mut left_out = plan(&region, 1000);
+    left_out.keep_former([&before]);
+    set_clock(&mut net, 0, lead_s[0].min(0));
+    set_clock(&mut net, 1, lead_s[0].max(0));
+    net.run(600);
+    (0..2).for_each(|node| net.sites[node].is_deaf = true);
+    let warn = |net: &mut Net| {
+        let alert = alert(0, [unix_s(net) as u32, 0], Some("Leave"));
+        issue(net, 0, &alert);
+        net.run(600);
+        alert
+    };
+    let early = warn(&mut net);
+    net.ask(1, BulletinRequest::Publish(operator().sign(&left_out).into()));
+    net.run(600);
+    let late = warn(&mut net);
+    meanwhile(&mut net);
+    set_clock(&mut net, 1, lead_s[1]);
+    net.sites[1].is_deaf = false;
+    net.run(600);
+    net.sites[0].is_deaf = false;
+    net.run(HOUR_S);
+    net.attach(1);
+    [early, late].map(|it| alerts_told(&net, 1).contains(it.bytes()))
+}
+
+fn restart(net: &mut Net) {
+    net.kill(1);
+    net.start(1);
+}
+
+#[test]
+fn a_wiped_node_knows_when_it_heard_that_an_alerter_had_left() {
+    assert_eq!(taken_from_a_former_alerter(Gateway, [0, 0], |net| net.wipe(1)), [true, false]);
+}
+
+#[test]
+fn a_fast_clock_lets_no_former_alerter_warn() {
+    for lead_s in [[3600, 3600], [3600, 0]] {
+        for meanwhile in [|_: &mut Net| {}, restart] {
+            assert_eq!(taken_from_a_former_alerter(Gateway, lead_s, meanwhile), [true, false], "{lead_s:?}");
+        }
+        // A radio that serves no apps doesn't tell its clock to one that is ahead.
+        assert_eq!(taken_from_a_former_alerter(Radio, lead_s, |_| {}), [true, false]);
+    }
+}
+
+/// A first lead that is below zero is node 0's.
+#[test]
+fn a_slow_neighbour_costs_no_warning_from_before_its_alerter_left() {
+    assert_eq!(taken_from_a_former_alerter(Gateway, [-3600, 0], restart), [true, false]);
+}
+
+/// Nothing then shows whether it was fast, or its neighbour slow.
+#[test]
+#[should_panic(expected = "a former alerter warns")]
+fn known_issue_a_former_alerter_cannot_warn_at_a_fast_node_that_was_put_right_in_a_long_outage() {
+    let outage = |net: &mut Net| {
+        net.kill(1);
+        net.run(HOUR_S);
+        net.start(1);
+    };
+    assert_eq!(
+        taken_from_a_former_alerter(Gateway, [3600, 0], outage),
+        [true, false],
+        "a former alerter warns"
+    );
 }
 
 #[test]

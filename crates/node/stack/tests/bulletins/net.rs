@@ -137,6 +137,16 @@ impl Net {
         self.flying.retain(|frame| frame.1 != node);
     }
 
+    /// It loses its disk, and starts again with what its driver keeps beside the second folder.
+    pub fn wipe(&mut self, node: usize) {
+        let copy =
+            self.sites[node].stack.as_mut().and_then(|it| it.poll_alerts(self.now)).unwrap_or_default();
+        self.kill(node);
+        self.sites[node].disk = MemoryDisk::default();
+        self.start(node);
+        self.sites[node].stack.iter_mut().for_each(|it| it.restore_alerts(self.now, &copy));
+    }
+
     /// Its app forgets what it was told, and attaches anew.
     pub fn attach(&mut self, node: usize) {
         self.sites[node].told.clear();

@@ -1,0 +1,115 @@
+//! When this node learnt that each former alerter had left the list.
+//!
+//! A node that has missed a plan may take a new warning from someone whom that has left out. Only one that had the plan
+//! by then can tell that from a warning which came before the plan was published.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use harbor_alert::Signed;
+use harbor_bundle::app::BulletinId;
+use harbor_bundle::{Instant, ResidentKey};
+use harbor_region::Plan;
+
+use super::{Change, Record};
+use crate::clocks::{Clocks, excess_s};
+
+#[derive(Default)]
+pub struct Departures(BTreeMap<ResidentKey, Departure>);
+
+#[derive(Default)]
+struct Departure {
+    /// The plan's Unix time. It may have been published long after.
+    signed_s: u64,
+    heard: Option<Heard>,
+    /// Set if that was in this run, so that it can be dated again as more is known of the clocks.
+    heard_at: Option<Instant>,
+}
+
+/// What this node's wall clock read, and how far that was ahead of its neighbours'.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub unix_s: u32,
+    pub lead_s: u32,
+}
+
+impl Heard {
+    fn record(self, key: ResidentKey) -> Record {
+        match self {
+            Self { unix_s, lead_s: 0 } => Record::Departure { key: key.0, unix_s },
+            Self { unix_s, lead_s } => Record::DepartureAndLead { key: key.0, unix_s, lead_s },
+        }
+    }
+
+    fn keep(self, key: ResidentKey) -> Change {
+        Change::Keep(BulletinId::of(&key.0), self.record(key))
+    }
+}
+
+impl Departures {
+    pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
+        let mut before = std::mem::take(&mut self.0);
+        let departure = |key: ResidentKey| {
+            let signed_s = plan.alerter_left_s(&key.0)?;
+            Some((key, Departure { signed_s, ..before.remove(&key).unwrap_or_default() }))
+        };
+        self.0 = plan.alert_signers().map(|alerter| ResidentKey(alerter.key)).filter_map(departure).collect();
+        changes.extend(before.keys().map(|key| Change::Forget(BulletinId::of(&key.0))));
+    }
+
+    pub fn contains(&self, key: &ResidentKey) -> bool {
+        self.0.contains_key(key)
+    }
+
+    pub fn date(&mut self, now: Instant, clocks: &Clocks, changes: &mut VecDeque<Change>) {
+        for (&key, it) in self.0.iter_mut().filter(|(_, it)| it.heard.is_none() || it.heard_at.is_some()) {
+            let Some(unix_s) = clocks.own_s(*it.heard_at.get_or_insert(now)) else { continue };
+            let heard = Heard { unix_s, lead_s: clocks.lead_s().unwrap_or(0) };
+            let is_same = |old: Heard| {
+                old.unix_s == unix_s && excess_s(old.lead_s.abs_diff(heard.lead_s).into()).is_none()
+            };
+            if !it.heard.is_some_and(is_same) {
+                it.heard = Some(heard);
+                changes.push_back(heard.keep(key));
+            }
+        }
+    }
+
+    /// From this node's store. False unless the plan has left that key out.
+    pub fn recall(&mut self, key: ResidentKey, heard: Heard) -> bool {
+        self.0.get_mut(&key).map(|it| (it.heard, it.heard_at) = (Some(heard), None)).is_some()
+    }
+
+    /// From a copy, for a store that has lost it. One from before the plan may be of an earlier departure.
+    pub fn take_in(&mut self, key: ResidentKey, heard: Heard, changes: &mut VecDeque<Change>) {
+        let is_lost = |it: &Departure| {
+            (it.heard.is_none() || it.heard_at.is_some()) && it.signed_s <= heard.unix_s.into()
+        };
+        if self.0.get(&key).is_some_and(is_lost) && self.recall(key, heard) {
+            changes.push_back(heard.keep(key));
+        }
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.0.iter().filter_map(|(&key, it)| Some(it.heard?.record(key)))
+    }
+
+    /// `own_s` is what this node's wall clock reads. That may have been fast when the plan came, or its neighbours' slow, so
+    /// it takes two witnesses to overrule it. Within one run, a whole age is proof enough.
+    pub fn bars(&self, alert: &Signed, own_s: Option<u32>, whole_age: Option<Duration>) -> bool {
+        let Some(Departure { signed_s, heard, heard_at }) = self.0.get(&alert.thread.key) else {
+            return false;
+        };
+        let begun_s = alert.thread.begun_s;
+        let is_later = |Heard { unix_s, lead_s }| {
+            let (by_neighbours_s, own_s) = (unix_s.saturating_sub(lead_s), own_s.unwrap_or(0));
+            let has_gone_back = (by_neighbours_s..unix_s).contains(&own_s);
+            let thread_age_s = whole_age.map(|age| age.as_secs() + u64::from(alert.issued_s - begun_s));
+            let is_younger = thread_age_s.is_some_and(|age_s| u64::from(unix_s) + age_s < own_s.into());
+            unix_s <= begun_s
+                || is_younger && heard_at.is_some()
+                || by_neighbours_s <= begun_s && (is_younger || has_gone_back)
+        };
+        *signed_s <= begun_s.into() && heard.is_none_or(is_later) && alert.alert().warning.is_some()
+    }
+}
