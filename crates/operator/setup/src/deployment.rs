@@ -47,8 +47,14 @@ pub struct Deployment {
     revocations: Vec<Option<u32>>,
     /// The other counties' plans that vouch for the next one.
     treating: Vec<(OperatorId, Vec<u8>)>,
-    /// The latest plan is only being signed again, so a node's new key goes on waiting.
-    is_signing_again: bool,
+}
+
+/// What a signing does with the keys that have been made for nodes since the latest plan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NewKeys {
+    Take,
+    /// That plan is only being signed again.
+    LeaveWaiting,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -97,7 +103,6 @@ impl Deployment {
             revoked: Vec::new(),
             revocations: Vec::new(),
             treating: Vec::new(),
-            is_signing_again: false,
         })
     }
 
@@ -136,16 +141,27 @@ impl Deployment {
             self.check_copied_keys(&region)?;
             self.check_revocations(&region)?;
         }
-        let serial = self.sign_region(region, options)?;
-        self.keep_their_plans()?;
-        harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
-        harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
+        let serial = self.sign_region(region, options, NewKeys::Take)?;
+        self.adopt_latest()?;
         Ok(serial)
     }
 
-    fn sign_region(&mut self, mut region: Region, options: SignOptions) -> anyhow::Result<u64> {
+    /// The latest plan now counts as this folder's own.
+    fn adopt_latest(&mut self) -> anyhow::Result<()> {
+        self.keep_their_plans()?;
+        harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
+        harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
+        Ok(())
+    }
+
+    fn sign_region(
+        &mut self,
+        mut region: Region,
+        options: SignOptions,
+        new_keys: NewKeys,
+    ) -> anyhow::Result<u64> {
         self.latest.iter().for_each(|latest| keep_grid(&mut region, &latest.region));
-        let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, node));
+        let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, node, new_keys));
         let keys = keys.collect::<anyhow::Result<_>>()?;
         let mut plan = Plan::new(region, keys);
         plan.succession = self.latest.as_ref().map(|latest| latest.succession.clone()).unwrap_or_default();
@@ -192,7 +208,7 @@ impl Deployment {
         // The serial is spent before any node's folder holds it, so no two plans ever share one.
         write_private(&self.folder.join(PLAN_FILE), &signed)?;
         write_private(&self.folder.join(SIGNED_HERE_FILE), &signed)?;
-        self.write_nodes(&plan, &signed)?;
+        self.write_nodes(&plan, &signed, new_keys)?;
         if branch(&self.folder, &plan).is_none() {
             harbor_lasting::remove(&self.folder.join(BRANCH_FILE))?;
         }

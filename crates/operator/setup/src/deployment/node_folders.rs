@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use harbor_region::{NodeId, Plan};
 
-use super::{Deployment, node_keys, write_private};
+use super::{Deployment, NewKeys, node_keys, write_private};
 use crate::configure::{PLAN_FILE, configure, keep_own_settings};
 
 const CONFIG_FILE: &str = "node.toml";
@@ -34,7 +34,7 @@ impl Deployment {
         lock.try_lock_shared().ok().map(|()| lock)
     }
 
-    pub(super) fn write_nodes(&self, plan: &Plan, signed: &[u8]) -> anyhow::Result<()> {
+    pub(super) fn write_nodes(&self, plan: &Plan, signed: &[u8], new_keys: NewKeys) -> anyhow::Result<()> {
         let (nodes, first) = (
             Vec::from_iter(plan.region.node_ids().filter(|&id| !plan.region.is_guest(id))),
             OnceLock::<PathBuf>::new(),
@@ -42,7 +42,7 @@ impl Deployment {
         let is_shared = nodes.len() * signed.len() > MOST_COPIED_BYTES;
         for_each_at_once(&nodes, |id| {
             let folder = self.node_folder(&plan.region.node(id).name);
-            if !self.leaves_waiting(&folder, plan.key(id).copied()) {
+            if !new_keys.leaves_waiting(&folder, plan.key(id).copied()) {
                 node_keys::settle(&folder, plan.key(id))?;
             }
             if plan.region.node(id).revoked {

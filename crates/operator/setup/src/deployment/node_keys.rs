@@ -9,12 +9,18 @@ use harbor_region::input::{Names, quoted};
 use harbor_region::{KeyFile, Node, NodeId, Plan, PublicKey, Region};
 
 use super::node_folders::for_each_at_once;
-use super::{Deployment, OWN_FILE, ROLL_FILE, fresh_secret, own_plan, write_private};
+use super::{Deployment, NewKeys, OWN_FILE, ROLL_FILE, fresh_secret, own_plan, write_private};
 use crate::configure::KEY_FILE;
 
 /// Beside a key that no plan has yet: the public key that it is to replace, or nothing.
 const REPLACES_FILE: &str = "node.key.replaces";
 pub(super) const VOID_KEY_FILE: &str = "node.key.revoked";
+
+impl NewKeys {
+    pub(super) fn leaves_waiting(self, folder: &Path, planned: Option<PublicKey>) -> bool {
+        self == Self::LeaveWaiting && is_replaced(folder, planned)
+    }
+}
 
 impl Deployment {
     /// Makes a key for each node that has none, and for those in `renew`. Returns how many it made.
@@ -29,7 +35,7 @@ impl Deployment {
                     "{} is a guest, whose key only its own operator can renew",
                     quoted(&node.name)
                 );
-            } else if renew.contains(&id.index()) || self.public_key(id, node)?.is_none() {
+            } else if renew.contains(&id.index()) || self.public_key(id, node, NewKeys::Take)?.is_none() {
                 wanting.push(id);
             }
         }
@@ -61,7 +67,7 @@ impl Deployment {
         let own = self.latest.as_ref().and_then(|latest| own_plan(&self.folder, latest));
         let (roll, mut changed) = (fs::read(self.folder.join(ROLL_FILE)).ok(), Vec::new());
         for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
-            let Some(key) = self.public_key(id, node)? else { continue };
+            let Some(key) = self.public_key(id, node, NewKeys::Take)? else { continue };
             let filed =
                 KeyFile::load(&self.node_folder(&node.name).join(KEY_FILE)).ok().map(|it| it.keys.public());
             let is_changed = match (&own, &roll) {
@@ -88,10 +94,15 @@ impl Deployment {
     }
 
     /// The key for the next plan. A node's key file may be deleted here once it is installed.
-    pub(super) fn public_key(&self, id: NodeId, node: &Node) -> anyhow::Result<Option<PublicKey>> {
+    pub(super) fn public_key(
+        &self,
+        id: NodeId,
+        node: &Node,
+        new_keys: NewKeys,
+    ) -> anyhow::Result<Option<PublicKey>> {
         let (folder, planned) = (self.node_folder(&node.name), self.planned_key(id, node));
         let path = folder.join(KEY_FILE);
-        if node.revoked || !path.exists() || planned.is_some_and(|it| self.leaves_waiting(&folder, it)) {
+        if node.revoked || !path.exists() || planned.is_some_and(|it| new_keys.leaves_waiting(&folder, it)) {
             return Ok(planned.flatten());
         }
         let file = KeyFile::load(&path)?;
@@ -127,10 +138,6 @@ impl Deployment {
         // A key that was revoked or renewed here stays so, though a plan that still has it was copied in since.
         let renewed = || self.signed_here.as_ref().and_then(key_in)?.filter(|key| !self.is_retired(key));
         Some(planned.and_then(|key| if self.is_retired(&key) { renewed() } else { Some(key) }))
-    }
-
-    pub(super) fn leaves_waiting(&self, folder: &Path, planned: Option<PublicKey>) -> bool {
-        self.is_signing_again && is_replaced(folder, planned)
     }
 
     fn is_retired(&self, key: &PublicKey) -> bool {

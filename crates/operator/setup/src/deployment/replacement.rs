@@ -7,8 +7,8 @@ use harbor_region::{OperatorKey, Plan, PlanError, Roll, SpareFile, Succession};
 
 use super::overruling::{Overruled, overrule, strangers};
 use super::{
-    Deployment, OPERATOR_FILE, OWN_FILE, ROLL_FILE, SignOptions, branch, fresh_secret, latest_plan, own_plan,
-    signed_file, signed_here, write_private,
+    Deployment, NewKeys, OPERATOR_FILE, OWN_FILE, ROLL_FILE, SignOptions, branch, fresh_secret, latest_plan,
+    own_plan, signed_file, signed_here, write_private,
 };
 
 /// The new key waits here until the plan that names it is on disk.
@@ -135,7 +135,6 @@ impl Deployment {
             revoked: Vec::new(),
             revocations: Vec::new(),
             treating: Vec::new(),
-            is_signing_again: false,
         }
         .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
@@ -150,11 +149,12 @@ impl Deployment {
         if is_copied && !options.overrule && !own_file.exists() {
             write_private(&own_file, last.map(|(signed, _)| signed).unwrap_or_default())?;
         }
-        (self.latest, self.is_signing_again) = (Some(plan), true);
-        let serial =
-            if options.overrule { self.sign(region, options) } else { self.sign_region(region, options) };
-        self.is_signing_again = false;
-        serial
+        self.latest = Some(plan);
+        let serial = self.sign_region(region, options, NewKeys::LeaveWaiting)?;
+        if options.overrule {
+            self.adopt_latest()?;
+        }
+        Ok(serial)
     }
 }
 
