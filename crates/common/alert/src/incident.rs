@@ -69,6 +69,11 @@ impl Message {
         self.references.iter().max_by_key(|name| (name.sent_s, name.id))
     }
 
+    /// An alert with no dossier tells only what its message has replaced, by whatever way.
+    fn has_untold_reference_to(&self, name: &Name) -> bool {
+        self.references.is_empty() && self.ancestors.contains(&name.id) && name.id != self.name.id
+    }
+
     fn has_outline_of(&self, other: &Self) -> bool {
         self.shapes.is_some() && self.shapes == other.shapes
     }
@@ -183,7 +188,9 @@ impl<'a> Incident<'a> {
                 (Some(ours), Some(theirs)) => ours == theirs,
                 _ => later.places == earlier.places,
             };
-            self.refers(later, earlier) || is_same_place && later.name.sent_s > earlier.name.sent_s
+            self.refers(later, earlier)
+                || later.has_untold_reference_to(&earlier.name)
+                || is_same_place && later.name.sent_s > earlier.name.sent_s
         };
         let mut warnings = Vec::from_iter(self.members().filter(|it| !it.is_cancellation));
         let referred = Vec::from_iter(warnings.iter().copied().filter(|it| self.refers(cancellation, it)));
@@ -197,8 +204,11 @@ impl<'a> Incident<'a> {
                 && !referred.iter().any(|other| other.name != it.name && replaces(other, it))
         };
         // The latest is the last of its line, whether or not it has been opened.
-        let follows_latest =
-            |it: &Message| cancellation.latest_reference().is_some_and(|name| it.references.contains(name));
+        let follows_latest = |it: &Message| {
+            cancellation
+                .latest_reference()
+                .is_some_and(|name| it.references.contains(name) || it.has_untold_reference_to(name))
+        };
         let mut line = Vec::from_iter(warnings.extract_if(.., |it| is_last(it) || follows_latest(it)));
         while let Some(earlier) = line.pop() {
             if earlier.name == message.name {

@@ -328,28 +328,33 @@ fn a_cancellation_for_one_zone_leaves_a_warning_with_more_zones_than_an_alert_te
     }
 }
 
+/// Gives the other apps what the first has issued as release 0.5 would have signed it, with no dossiers. That takes
+/// another key.
+fn spread_as_release_0_5(apps: &mut [App]) {
+    let (key, mut plan) = (ed25519_dalek::SigningKey::from_bytes(&[9; 32]), apps[0].plan.clone());
+    plan.region.alerters.push(Alerter { name: "Earlier".into(), key: key.verifying_key().to_bytes() });
+    plan.serial += 1;
+    apps[1..].iter_mut().for_each(|app| app.take(&plan));
+    for issued in apps[0].issued() {
+        let Traffic::Packet(ToApp::Bulletin(Bulletin::Alert { signed, age, oldest })) = issued else {
+            panic!("it is an alert")
+        };
+        let mut alert = harbor_alert::Alert::decode(&signed[1..signed.len() - 64]).unwrap();
+        alert.extras.source = alert.extras.source.map(harbor_alert::Source::without_dossier);
+        let signed = harbor_alert::Signed::new(&key, alert).unwrap().bytes().clone();
+        for app in &mut apps[1..] {
+            let alert = Bulletin::Alert { signed: signed.clone(), age, oldest };
+            app.engine.handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(alert))]);
+        }
+    }
+}
+
 #[test]
 fn a_cancellation_for_one_zone_leaves_a_warning_that_release_0_5_issued() {
     for area in [zones, places] {
         let mut apps = office();
         open(&mut apps[0], ("Alert", 1), "Storm", &area(&["A", "B"]), false).unwrap();
-        // That release's alert is this one with no dossier.
-        let Some(Traffic::Packet(ToApp::Bulletin(Bulletin::Alert { signed, age, oldest }))) =
-            apps[0].issued().pop()
-        else {
-            panic!("it is an alert")
-        };
-        let mut alert = harbor_alert::Alert::decode(&signed[1..signed.len() - 64]).unwrap();
-        alert.extras.source = alert.extras.source.map(harbor_alert::Source::without_dossier);
-        let (key, mut plan) = (ed25519_dalek::SigningKey::from_bytes(&[9; 32]), apps[0].plan.clone());
-        plan.region.alerters.push(Alerter { name: "Earlier".into(), key: key.verifying_key().to_bytes() });
-        plan.serial += 1;
-        let signed = harbor_alert::Signed::new(&key, alert).unwrap().bytes().clone();
-        for app in &mut apps[1..] {
-            app.take(&plan);
-            let alert = Bulletin::Alert { signed: signed.clone(), age, oldest };
-            app.engine.handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(alert))]);
-        }
+        spread_as_release_0_5(&mut apps);
         for (number, named, state) in
             [(2, &["A"][..], AlertState::Current), (3, &["A", "B"], AlertState::Cancelled)]
         {
@@ -359,5 +364,21 @@ fn a_cancellation_for_one_zone_leaves_a_warning_that_release_0_5_issued() {
             apps[2].engine.handle_traffic(NOW, alerts);
             assert_eq!(apps[2].news(), [(state, "Storm")]);
         }
+    }
+}
+
+#[test]
+fn a_cancellation_with_no_area_ends_the_update_that_release_0_5_issued_for_its_own_line_alone() {
+    for (references, stays) in [(&[1][..], false), (&[1, 2], false), (&[1, 3], true), (&[3], true)] {
+        let mut apps = office();
+        assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Leave", COAST)]));
+        assert!(issue(&mut apps[0], ("Update", 2), 1, &[("Go uphill", SOUTH)]));
+        assert!(issue(&mut apps[0], ("Update", 3), 1, &[("Go inland", NORTH)]));
+        spread_as_release_0_5(&mut apps);
+        let file = file_referring_to(("Cancel", 4), references, &[]);
+        apps[1].ask(Command::IssueCap { file, everywhere: false, now_s: None }).unwrap();
+        let alerts = apps[1].issued();
+        apps[2].engine.handle_traffic(NOW, alerts);
+        assert_eq!(in_force(&apps[2]).len(), usize::from(stays), "{references:?}");
     }
 }
