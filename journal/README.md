@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
 - [conversation-log](conversation-log.md): Naming a message apart from its envelope, so that a restore renumbers nothing
 - [restores](restores.md): What a restore from a backup may excuse
+- [traces](traces.md): Telling an app what it has forgotten sending
 - [app-clock](app-clock.md): Keeping time when a device's clock is wrong
 - [clocks-only-label](clocks-only-label.md): Overdue messages, and texts from a block
 - [whole-ages](whole-ages.md): Alerts that two wrong clocks would end, and alerts that are dated again

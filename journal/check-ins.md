@@ -48,7 +48,7 @@ Her backup may lack a need, or the end of one. Repeating the needs alone doubled
 
 - It says that it is whole by having its part twice, and a repeat has it three times. A new kind of part would have made it unreadable to 0.5.0. A mark for "a need stands" would have shown in the length.
 - An app that was itself restored may have forgotten a need that she has. It ends none until its resident has, and her row stays in doubt.
-- An app that is put back unnoticed can't know that, and may end a need that it has forgotten. The request stays in her conversation.
+- An app that is put back unnoticed [learns that from its roster](bugs/put_back_app_ends_forgotten_need.md).
 
 ## Names
 

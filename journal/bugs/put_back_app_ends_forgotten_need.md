@@ -1,13 +1,13 @@
-# An app that is put back unnoticed ends a request that it has forgotten
+# An app that was put back unnoticed ended a request that it had forgotten
 
-**Open.** Found by a model that read the code, and reproduced by the test below.
+**Found by** a model that read the code.
 
-**How it shows.** Ben asks for water, and then for insulin. His whole disk is put back to between the two. Ana restores a backup that has both. His next check-in ends all his requests and repeats the first, so her **Family** lacks the insulin. It stays in her conversation.
+**How it showed.** Ben asked for water, and then for insulin. His whole disk was put back to between the two. Ana restored a backup that had both. His next check-in ended all his requests and repeated the first, so her **Family** lacked the insulin.
 
-**Cause.** That [restatement](../check-ins.md#a-restored-reader) says "all", and means those that his app knows of.
+**Cause.** That [restatement](../check-ins.md#a-restored-reader) says "all", and means those that his app knows of. An app that knows of its own restore doesn't say it, and his had no sign of one.
 
-**Tried.** Her app ignored the restated end if a divider had appeared since her restore. It saved the request in none of four stories, in which his app had sent her old device up to three texts meanwhile. With two or three of those, her new device sees a gap and no fork.
+**Fix.** His gateway hands him a later piece of [his roster](../traces.md) than he remembers making, so he knows. Which lines are from before that is now told by their ids. It was told by the device's clock, which may be wrong at a restore.
 
-**Not built.** Each end could have a serial, which each later request names, so that a restated end covers only earlier ones. That needs a new part in every request, and those of 0.5.0 have none.
+**Tried before.** Her app ignored the restated end if a divider had appeared since her restore. It saved the request in none of four stories, as her new device may see a gap and no fork.
 
-**Test.** `known_issue_an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten`.
+**Test.** `an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten`.

@@ -21,6 +21,8 @@ use crate::{
 pub const LARGEST_PACKET_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + 256;
 /// Room for an app's latest thousand conversations.
 pub const LARGEST_DEPOSIT_BYTES: usize = 96 << 10;
+/// A deposit that begins with this byte takes the place of any other that does, and no other takes its place.
+pub const SINGLE_DEPOSIT: u8 = 4;
 /// Comes before a deposit that a node sends on to its resident as a text.
 pub const MAILED_DEPOSIT: [u8; 2] = [0xE0, 0x40];
 

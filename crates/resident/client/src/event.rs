@@ -114,6 +114,13 @@ pub enum Event {
     Withheld {
         id: MessageId,
     },
+    /// The roster has told of a message that was written after the backup. Its lifetime has passed, and no receipt is known.
+    Forgotten {
+        to: ResidentKey,
+        id: MessageId,
+        /// Otherwise a receipt or a later roster has taken that back.
+        holds: bool,
+    },
 
     /// A message to show in its place. It may replace a gap that was pending or missing.
     /// `age` is how long ago it was written. It errs low: by up to 20 minutes for an ordinary text that
@@ -227,6 +234,8 @@ pub enum Event {
     Displaced,
     /// Another device had the identity while this one was away. This one has it again, and goes on as after a restore.
     Returned,
+    /// The roster shows that this app was put back with no sign of it, so it may have forgotten some of what it wrote.
+    WentBack,
     /// The node's answer to [`crate::Client::ask_outlook`], which `send` asks too.
     Outlook {
         to_home: NodeId,

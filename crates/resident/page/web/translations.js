@@ -1148,6 +1148,11 @@ export default {
     "Yon mesaj rive men li pa ka li",
     "收到一条无法读取的消息",
   ],
+  "A message that you wrote after your backup has expired. This app has seen no receipt for it.": [
+    "Un mensaje que escribió después de su copia de seguridad ha caducado. Esta aplicación no ha visto ninguna confirmación.",
+    "Yon mesaj ou te ekri apre kopi sekou ou a ekspire. Aplikasyon sa a pa wè okenn konfimasyon pou li.",
+    "您在备份之后写的一条消息已过期。本应用未收到它的送达确认。",
+  ],
   "This name now belongs to another key. Compare safety numbers before you trust the new one.": [
     "Este nombre ahora pertenece a otra clave. Compare los números de seguridad antes de confiar en la nueva.",
     "Non sa a se pou yon lòt kle kounye a. Konpare nimewo sekirite yo anvan ou fè nouvo a konfyans.",

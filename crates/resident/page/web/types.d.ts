@@ -645,7 +645,7 @@ export type Stage = "waiting" | "saved" | "nobody_yet" | "expired" | "shown" | "
 
 export type Standing = "listed" | "unaware" | "unlisted";
 
-export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "replaced" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored" | "list_changed";
+export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "replaced" | "withheld" | "forgotten" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored" | "list_changed";
 
 export type Status = { revision: number, region: string | null, me: Me | null,
 /**

@@ -71,6 +71,7 @@ const NOTICES = {
   folded: (count) => t("May have been written while blocked") + (count > 1 ? ` (${count})` : ""),
   discarded: () => t("What they sent while they were blocked was thrown away."),
   unreadable: () => t("A message arrived that can’t be read"),
+  forgotten: () => t("A message that you wrote after your backup has expired. This app has seen no receipt for it."),
   vacant: () => "",
   key_changed: () => t("This name now belongs to another key. Compare safety numbers before you trust the new one."),
   restored: () =>

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, MAILED_DEPOSIT, ToApp};
+use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, MAILED_DEPOSIT, SINGLE_DEPOSIT, ToApp};
 use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Route};
 use harbor_store::{Disk, Key, Store};
 use rustc_hash::FxHashMap;
@@ -19,7 +19,7 @@ use crate::custody::record::DEPOSIT_V1;
 use crate::whereabouts::addressing;
 
 /// Past this the residents who have been longest silent lose theirs. It holds a few thousand usual ones.
-const MOST_BYTES: usize = 2 << 20;
+const MOST_BYTES: usize = 4 << 20;
 /// Past this a resident's oldest pieces go.
 const MOST_BYTES_EACH: usize = 2 * LARGEST_DEPOSIT_BYTES;
 /// What a piece costs in the tables.
@@ -57,6 +57,10 @@ impl Piece {
 
     fn encode(&self) -> Vec<u8> {
         [&[DEPOSIT_V1], &self.id.0[..], &self.sealed[..]].concat()
+    }
+
+    fn is_single(&self) -> bool {
+        self.sealed.first() == Some(&SINGLE_DEPOSIT)
     }
 
     fn cost(&self) -> usize {
@@ -144,7 +148,12 @@ impl Deposits {
         let same =
             pieces.iter().position(|piece| piece.sealed == sealed).and_then(|place| pieces.remove(place));
         let mut piece = same.unwrap_or_else(|| Piece::new(resident, sealed, None));
-        while (replaces || cost(&pieces) + piece.cost() > MOST_BYTES_EACH)
+        let is_replaced =
+            |old: &Piece| old.is_single() == piece.is_single() && (replaces || piece.is_single());
+        while let Some(old) = pieces.iter().position(is_replaced).and_then(|place| pieces.remove(place)) {
+            self.forget(store, old);
+        }
+        while cost(&pieces) + piece.cost() > MOST_BYTES_EACH
             && let Some(oldest) = pieces.pop_front()
         {
             self.forget(store, oldest);
@@ -244,12 +253,25 @@ mod tests {
         (0..100).for_each(|fill| deposits.add(&mut store, key(0), &[fill; 9000], false));
         assert!((MOST_BYTES_EACH / 2..=MOST_BYTES_EACH).contains(&deposits.bytes));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
-        (1..50_000).for_each(|number| {
+        (1..100_000).for_each(|number| {
             let sealed = vec![0; [0, LARGEST_DEPOSIT_BYTES + 1][number as usize % 2]];
             deposits.add(&mut store, key(number), &sealed, true)
         });
         assert!(deposits.held.len() <= MOST_BYTES / PIECE_BYTES && !deposits.held.contains_key(&key(0)));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
+    }
+
+    #[test]
+    fn a_single_piece_replaces_its_like_and_outlasts_the_others() {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
+        for (sealed, replaces) in
+            [([1, 0], true), ([SINGLE_DEPOSIT, 0], false), ([SINGLE_DEPOSIT, 1], false), ([1, 1], true)]
+        {
+            deposits.add(&mut store, resident, &sealed, replaces);
+        }
+        assert_eq!(deposits.of(resident), [&[SINGLE_DEPOSIT, 1][..], &[1, 1]]);
     }
 
     #[test]

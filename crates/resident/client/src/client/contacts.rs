@@ -36,14 +36,16 @@ impl<S: Storage> Client<S> {
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
         self.edit_contact(key, |contact| contact.trust = trust)?;
         if (was == Trust::Blocked) != (trust == Trust::Blocked) {
-            let last_ms = self.records.get_or_default(Table::BlockStamp, handle.into())?;
+            let last_ms = self.block_stamp(handle)?;
             self.records.put(Table::BlockStamp, handle.into(), &next_stamp_ms(self.wall(now), last_ms));
+            self.records.remove(Table::BlockedInBackup, handle.into());
             self.book.newly_named.push(handle);
             self.time_block(now, handle, was == Trust::Blocked)?;
             if was == Trust::Blocked {
                 self.unblock_in_groups(now, *key);
             } else {
                 self.stop_posts_to(now, key, |_, copy| !copy.is_accepted)?;
+                self.note_kept_groups()?;
             }
         }
         Ok(())

@@ -218,6 +218,8 @@ impl<S: Storage> Client<S> {
             self.tell_node(ToNode::AskWay(to));
         }
         self.deposit_roster(now)?;
+        self.traces.note_attachment();
+        self.note_kept_groups()?;
         self.resume_calls(now)
     }
 

@@ -31,6 +31,7 @@ mod send;
 mod show;
 mod spare_keys;
 mod time;
+mod traces;
 mod trains;
 mod unread;
 mod withdrawing;
@@ -72,6 +73,7 @@ pub struct Client<S = MemoryStorage> {
     outbox: Outbox,
     releases: releases::Releases,
     looks: overdue::Looks,
+    traces: traces::Traces,
     plan: Option<Arc<Plan>>,
     calls: Calls,
     groups: groups::Groups,
@@ -136,6 +138,7 @@ impl<S: Storage> Client<S> {
             random: Secret::seeded(&seed, identity.signing.as_bytes()),
             profile: records.profile(identity.card().key)?,
             restore: records.restore()?,
+            traces: traces::Traces::load(&records)?,
             identity,
             clock: None,
             records,
@@ -216,6 +219,7 @@ impl<S: Storage> Client<S> {
         self.repeat_next_file(now)?;
         self.foresee_receipts()?;
         self.drive_calls(now)?;
+        self.drive_traces(now)?;
         self.deposit_new_contacts(now)?;
         self.forget_heard_releases(now);
         self.store_clock_if_due(now);
@@ -245,6 +249,7 @@ impl<S: Storage> Client<S> {
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
             .chain(self.looks.deadline())
+            .chain(self.traces.deadline())
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
             .chain(self.groups_deadline())

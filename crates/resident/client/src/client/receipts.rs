@@ -245,6 +245,7 @@ impl<S: Storage> Client<S> {
         conversation: &mut Conversation,
         run: Run,
     ) -> Result<(), Error> {
+        self.settle_recalled(conversation.contact.card.key, [run.first, run.last], &|_, sent| sent == run)?;
         let is_it = |sent: &Run| [*sent, sent.confirming_no_name()].contains(&run);
         let sent = self.run_sent(conversation, run.first, run.last)?.filter(is_it);
         if sent.is_none() || self.is_settled(conversation, run.first, run.last) {

@@ -99,6 +99,7 @@ impl<S: Storage> Client<S> {
             return self.receive_aliased(aliased);
         }
         let incoming = Incoming::parse(now, delivery)?;
+        self.try_receipt_on_recalled(&incoming)?;
         let (handle, introduced) = match incoming.header.form {
             Form::Known { handle, .. }
             | Form::Range { handle, .. }

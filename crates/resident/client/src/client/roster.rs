@@ -2,11 +2,12 @@
 //!
 //! An envelope names its sender only by a handle, so an app can't answer someone who first wrote after its backup.
 //! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching, or by
-//! mail if it is restored at another node. The roster also [tells of blocks](super::roster_blocks).
+//! mail if it is restored at another node. The roster also [tells of blocks](super::roster_blocks), and
+//! [of the messages that await a receipt](super::traces).
 
 use std::time::Duration;
 
-use harbor_bundle::app::ToNode;
+use harbor_bundle::app::{SINGLE_DEPOSIT, ToNode};
 use harbor_bundle::{Instant, Kind, ResidentKey};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ fn rival_row(handle: u32) -> u64 {
 }
 
 impl<S: Storage> Client<S> {
-    fn roster_key(&self) -> Key {
+    pub(super) fn roster_key(&self) -> Key {
         Key::derive(
             &Secret::seeded(b"harbor roster of conversations 1", self.identity.signing.as_bytes()),
             b"roster",
@@ -85,8 +86,7 @@ impl<S: Storage> Client<S> {
         for handles in latest.chunks(ENTRIES_A_PIECE) {
             let entries = handles.iter().map(|&handle| self.book.read(&self.records, handle, Entry::of));
             let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
-            let stamps = handles.iter().map(|&it| self.records.get_or_default(Table::BlockStamp, it.into()));
-            let stamps: Stamps = stamps.collect::<Result<_, _>>()?;
+            let stamps: Stamps = handles.iter().map(|&it| self.block_stamp(it)).collect::<Result<_, _>>()?;
             pieces.push(if stamps.iter().all(|&stamp| stamp == 0) {
                 key.seal_loose(&VERSION, 0, &wire::encode(&entries))
             } else {
@@ -105,26 +105,29 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    fn open_deposit(&self, sealed: &[u8]) -> Option<Piece> {
+    /// True if it tells of anyone or anything that we have forgotten. `None` if it is no piece of ours.
+    fn read_deposit(&mut self, now: Instant, sealed: &[u8]) -> Option<Result<bool, Error>> {
         let (version, sealed) = sealed.split_first_chunk()?;
         let plain = self.roster_key().open_loose(version, 0, sealed)?;
-        match *version {
-            VERSION => Some((wire::decode(&plain).ok()?, Vec::new(), None)),
-            STAMPED_VERSION => wire::decode(&plain).ok().map(|(entries, stamps)| (entries, stamps, None)),
-            BLOCKS_VERSION => {
-                wire::decode(&plain).ok().map(|(entry, stamp, past)| (vec![entry], vec![stamp], Some(past)))
-            }
-            _ => None,
-        }
+        let piece = match *version {
+            VERSION => (wire::decode(&plain).ok()?, Vec::new(), None),
+            STAMPED_VERSION => wire::decode(&plain).map(|(entries, stamps)| (entries, stamps, None)).ok()?,
+            BLOCKS_VERSION => wire::decode(&plain)
+                .map(|(entry, stamp, past)| (vec![entry], vec![stamp], Some(past)))
+                .ok()?,
+            [SINGLE_DEPOSIT] => return Some(self.recall_traces(now, wire::decode(&plain).ok()?)),
+            _ => return None,
+        };
+        Some(self.keep_forgotten(now, piece))
     }
 
     pub(super) fn handle_deposit(&mut self, now: Instant, sealed: &[u8]) -> Result<(), Error> {
-        self.keep_forgotten(now, self.open_deposit(sealed).unwrap_or_default()).map(drop)
+        self.read_deposit(now, sealed).transpose().map(drop)
     }
 
     /// It may come after the mail that needs it.
     pub(super) fn receive_deposit(&mut self, now: Instant, sealed: &[u8]) -> Result<(), Stop> {
-        if self.keep_forgotten(now, self.open_deposit(sealed).ok_or(Discard::Unopened)?)? {
+        if self.read_deposit(now, sealed).ok_or(Discard::Unopened)?? {
             self.tell_node(ToNode::Reconsider);
         }
         Ok(())
@@ -132,15 +135,16 @@ impl<S: Storage> Client<S> {
 
     /// Keeps the entries of those whom we no longer know. True if there are any.
     fn keep_forgotten(&mut self, now: Instant, (entries, stamps, past): Piece) -> Result<bool, Error> {
-        for (entry, stamp) in entries.iter().zip(stamps).filter(|&(_, stamp)| stamp > 0) {
-            self.recall_block(now, entry, stamp)?;
+        for (place, entry) in entries.iter().enumerate() {
+            self.recall_block(now, entry, stamps.get(place).copied().unwrap_or(0))?;
         }
         if let Some((entry, past)) = entries.first().zip(past) {
             self.recall_past_blocks(now, entry, past)?;
         }
-        let mut has_any = false;
+        let (mut has_any, mut unknown) = (false, Vec::new());
         for entry in entries {
-            if self.handle_of_entry(&entry)? != Some(entry.handle) {
+            let handle = self.handle_of_entry(&entry)?;
+            if handle != Some(entry.handle) {
                 // A stand-in may be the same person as the other.
                 let is_rival =
                     |it: &Entry| it.card.key != entry.card.key && it.alias.is_none() && entry.alias.is_none();
@@ -151,7 +155,13 @@ impl<S: Storage> Client<S> {
                 }
                 self.records.put(Table::Forgotten, entry.handle.into(), &entry);
                 has_any = true;
+                unknown.extend(handle.is_none().then_some(entry));
             }
+        }
+        // Our own roster has taken this piece's place, and the same backup may be restored once more.
+        if !unknown.is_empty() {
+            let sealed = self.roster_key().seal_loose(&VERSION, 0, &wire::encode(&unknown));
+            self.tell_node(ToNode::Deposit { sealed, replaces: false });
         }
         Ok(has_any)
     }
@@ -176,11 +186,19 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// A conversation has the later word.
+    fn is_blocked(&self, entry: &Entry) -> Result<bool, Error> {
+        let read = |handle| self.book.read(&self.records, handle, |it| it.contact.trust == Trust::Blocked);
+        self.handle_of_entry(entry)?.map_or(Ok(entry.is_blocked), read)
+    }
+
     /// Tells whoever had this handle that we were restored, so that they seal their messages again.
     pub(super) fn receive_unopened(&mut self, handle: u32, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let mut suspects = Vec::from_iter(self.book.handles().contains(&handle).then_some(handle));
         let forgotten: Option<Entry> = self.records.find(Table::Forgotten, handle.into())?;
-        if let Some(entry) = forgotten.filter(|entry| !entry.is_blocked) {
+        if let Some(entry) = forgotten
+            && !self.is_blocked(&entry)?
+        {
             let known = self.handle_of_entry(&entry)?;
             let recalled = known.map_or_else(|| self.recall_contact(incoming.now, &entry), Ok)?;
             // What they sealed with no ratchet needs nothing but who they are.
@@ -195,7 +213,7 @@ impl<S: Storage> Client<S> {
             if let Some(rival) = self.records.find::<Entry>(Table::Forgotten, rival_row(handle))? {
                 // Either may have written, so both are told.
                 self.records.remove(Table::Forgotten, rival_row(handle));
-                if !rival.is_blocked {
+                if !self.is_blocked(&rival)? {
                     suspects.push(self.recall_contact(incoming.now, &rival)?);
                 }
             }
@@ -241,6 +259,11 @@ impl<S: Storage> Client<S> {
             })?;
             return Ok(handle);
         }
+        self.meet_again(entry, Some(now))
+    }
+
+    /// They are told of the restore at `review_at`, or else when they next write.
+    pub(super) fn meet_again(&mut self, entry: &Entry, review_at: Option<Instant>) -> Result<u32, Stop> {
         let alias =
             entry.alias.clone().or_else(|| Some((pair_secret(&self.identity, &entry.card.key)?, None)));
         let (pair, their_handle) = alias.ok_or(Discard::Unopened)?;
@@ -250,7 +273,7 @@ impl<S: Storage> Client<S> {
         conversation.inbox.is_of_this_life = false;
         let sending = &mut conversation.sending;
         (sending.restore, sending.restored_at, sending.review_at) =
-            (Some(self.name_a_restore()), Some(1), Some(now));
+            (Some(self.name_a_restore()), Some(1), review_at);
         self.events.push(Event::Contact(conversation.contact.clone()));
         let handle = conversation.handle;
         self.book.add(conversation);

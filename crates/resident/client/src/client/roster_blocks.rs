@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lifetime, ResidentKey};
+use harbor_bundle::{Class, Instant, Lifetime, ResidentKey};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
+use super::receive::Stop;
 use super::roster::Entry;
+use crate::clock::TOLERANCE;
 use crate::state::{Block, Blocked, Conversation, Table};
 use crate::wire::Fingerprint;
 use crate::{Error, Event, Now, Storage, Trust};
@@ -92,8 +94,7 @@ impl<S: Storage> Client<S> {
         // They have ended, however fast the lost device's clock was.
         news.spans.iter_mut().for_each(|span| span.end = span.end.min(present));
         if news != PastBlocks::default() {
-            let tell = |span: &Range<Instant>| Event::RecalledBlock { from, span: span.clone(), holds: true };
-            self.events.staged.extend(news.spans.iter().map(tell));
+            news.spans.iter().for_each(|span| self.tell_of_recalled_block(now, from, span.clone(), true));
             let recalled = self.recalled_blocks(&from)?.then(news).latest();
             self.records.put(Table::RecalledBlocks, row_of(&from), &recalled);
             self.book.newly_named.extend(self.book.handle_of(&from));
@@ -101,14 +102,35 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// It is zero for someone who was never blocked. Version 0.5.0 kept only the times of blocks.
+    pub(super) fn block_stamp(&self, handle: u32) -> Result<u64, Error> {
+        match self.records.find(Table::BlockStamp, handle.into())? {
+            Some(stamp) => Ok(stamp),
+            None => Ok(self.blocks(handle)?.last().map_or(0, |it| it.ended.wall.as_micros() / 1000)),
+        }
+    }
+
     /// Repeats a block or an unblock that a forgotten life made, unless ours is later.
     pub(super) fn recall_block(&mut self, now: Instant, entry: &Entry, stamp: u64) -> Result<(), Error> {
-        let Some(handle) = self.handle_of_entry(entry)? else { return Ok(()) };
+        if stamp == 0 && !entry.is_blocked {
+            return Ok(());
+        }
+        // One whom the backup lacks gets a conversation, so that the block holds wherever they are met again.
+        let (handle, stamp) = match self.handle_of_entry(entry)?.or(self.recognize(entry.card)?) {
+            // Version 0.5.0 dated no block, so ours may be the later word.
+            Some(_) if stamp == 0 => return Ok(()),
+            Some(handle) => (handle, stamp),
+            None => match self.meet_again(entry, None) {
+                Ok(handle) => (handle, stamp.max(1)),
+                Err(Stop::Failure(error)) => return Err(error),
+                Err(_) => return Ok(()),
+            },
+        };
         let read = |it: &Conversation| (it.contact.clone(), it.inbox.is_of_this_life);
         let (contact, is_of_this_life) = self.book.read(&self.records, handle, read)?;
         let is_added_since = self.was_restored() && is_of_this_life && !contact.name.is_empty();
-        let ours: Option<u64> = self.records.find(Table::BlockStamp, handle.into())?;
-        if ours.map_or(is_added_since, |ours| ours >= stamp) {
+        let ours = self.block_stamp(handle)?;
+        if ours >= stamp || ours == 0 && is_added_since {
             return Ok(());
         }
         let trust = match contact.trust {
@@ -117,6 +139,7 @@ impl<S: Storage> Client<S> {
             Trust::Blocked => Trust::Accepted,
             trust => trust,
         };
+        let sure = self.records.find(Table::BlockedInBackup, handle.into())?;
         self.set_trust(now, &contact.card.key, trust)?;
         self.records.put(Table::BlockStamp, handle.into(), &stamp);
         let wall = Instant::ZERO + Duration::from_millis(stamp);
@@ -124,12 +147,29 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         let span = wall..self.wall(now).max(wall) + Lifetime::LONGEST.duration();
-        self.events.push(Event::RecalledBlock { from: contact.card.key, span, holds: entry.is_blocked });
+        self.tell_of_recalled_block(now, contact.card.key, span, entry.is_blocked);
         if !entry.is_blocked {
-            return self.backdate_unblock(handle, wall);
+            return self.backdate_unblock(handle, wall, sure);
+        }
+        // She wrote these without a sign that the block stands, as a check-in to her whole family.
+        for (_, draft) in Vec::from_iter(self.outbox.unnumbered(handle)) {
+            if draft.class != Class::Emergency {
+                self.cancel(now, draft.id)?;
+            }
         }
         self.doubt_block(handle)?;
         self.amend_latest_block(handle, |block| block.began.wall = block.began.wall.min(wall))
+    }
+
+    /// The history has the device's times. If its gateway's clock differs, either may be the one that agrees with the roster's.
+    fn tell_of_recalled_block(&mut self, now: Instant, from: ResidentKey, span: Range<Instant>, holds: bool) {
+        let (device, gateways) = (self.wall(now), self.gateways_wall(now));
+        let by_device = |at: Instant| Instant::ZERO + ((at + (device - Instant::ZERO)) - gateways);
+        let is_apart = (device - gateways).max(gateways - device) > TOLERANCE;
+        let shifted = (holds && is_apart).then(|| by_device(span.start)..by_device(span.end));
+        for span in [span].into_iter().chain(shifted) {
+            self.events.push(Event::RecalledBlock { from, span, holds });
+        }
     }
 
     fn amend_latest_block(&mut self, handle: u32, amend: impl FnOnce(&mut Block)) -> Result<(), Error> {
@@ -140,12 +180,12 @@ impl<S: Storage> Client<S> {
     }
 
     /// The block had ended by then. What it has discarded since the restore is unconfirmed, and will come again.
-    fn backdate_unblock(&mut self, handle: u32, wall: Instant) -> Result<(), Error> {
+    fn backdate_unblock(&mut self, handle: u32, wall: Instant, sure: Option<usize>) -> Result<(), Error> {
         self.amend_latest_block(handle, |Block { began, ended, .. }| {
             let lasted = (wall - began.wall).min(ended.wall - began.wall);
             *ended = Now { wall: began.wall + lasted, steady: ended.steady.min(began.steady + lasted) };
         })?;
-        if let Some(count) = self.records.find(Table::BlockedInBackup, handle.into())? {
+        if let Some(count) = sure {
             let mut discarded: Vec<Blocked> = self.blocked(handle)?;
             discarded.truncate(count);
             self.records.put(Table::Blocked, handle.into(), &discarded);

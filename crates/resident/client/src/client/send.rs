@@ -61,6 +61,11 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// No draft may be held back then, as one that stands before it must get its number first.
+    pub fn has_unsealed_emergency(&self) -> bool {
+        self.outbox.drafts().any(|it| self.outbox.get(it).is_some_and(|it| it.class == Class::Emergency))
+    }
+
     /// A node answers in order, so positions follow the order of sending.
     fn ask_admission(&mut self, serial: u64, message: &Outgoing, to: Mailbox) {
         if message.class != Class::Bulk {
@@ -81,10 +86,15 @@ impl<S: Storage> Client<S> {
         serial: u64,
         refusal: Refusal,
     ) -> Result<(), Error> {
-        let Some(Outgoing { id, handle, sealed: None, is_expired: false, .. }) = self.outbox.get(serial)
+        let Some(message @ Outgoing { id, handle, sealed: None, is_expired: false, .. }) =
+            self.outbox.get(serial)
         else {
             return Ok(());
         };
+        // Another life has sent it, so it is too late to say that it will not be sent. It is shown once.
+        if self.forgotten_verdict(serial, id) == Some(None) {
+            return self.handle_admitted(now, serial);
+        }
         // A refusal lets a person choose again, and no person wrote this. It waits for room as any sealed message does.
         // But it passes no draft. It then fails, and its group makes up for it.
         if matches!(refusal, Refusal::Quota { .. })
@@ -93,10 +103,21 @@ impl<S: Storage> Client<S> {
         {
             return self.handle_admitted(now, serial);
         }
+        self.refuse(now, serial, &message, refusal);
+        Ok(())
+    }
+
+    fn refuse(
+        &mut self,
+        now: Instant,
+        serial: u64,
+        message @ &Outgoing { id, .. }: &Outgoing,
+        refusal: Refusal,
+    ) {
+        self.note_verdict(now, message, Some(refusal));
         self.outbox.remove(&mut self.records, serial);
         self.events.push(Event::Refused { id, refusal });
         self.events.staged.extend((serial < self.first_serial).then_some(Event::MayHaveGone { id }));
-        Ok(())
     }
 
     pub(super) fn handle_admitted(&mut self, now: Instant, serial: u64) -> Result<(), Error> {
@@ -106,8 +127,20 @@ impl<S: Storage> Client<S> {
             {
                 self.cancel(now, id).map(drop)
             }
-            Some(message @ Outgoing { sealed: None, .. }) if now < message.expiry => self
-                .with(message.handle, |client, conversation| client.seal(now, conversation, serial, message)),
+            // The resident has been told that it will not be sent, and may have sent something else.
+            Some(message @ Outgoing { sealed: None, id, .. })
+                if let Some(Some(refusal)) = self.forgotten_verdict(serial, id) =>
+            {
+                self.tell_node(ToNode::Forgo(serial));
+                self.refuse(now, serial, &message, refusal);
+                Ok(())
+            }
+            Some(message @ Outgoing { sealed: None, .. }) if now < message.expiry => {
+                self.note_verdict(now, &message, None);
+                self.with(message.handle, |client, conversation| {
+                    client.seal(now, conversation, serial, message)
+                })
+            }
             _ => Ok(()),
         }
     }

@@ -76,6 +76,8 @@ pub struct Outbox {
     next_serial: u64,
     /// The conversations that have envelopes whose receipts the node has yet to be told of.
     pub unforeseen: BTreeSet<u32>,
+    /// The roster's list of the messages that await a receipt is out of date.
+    pub is_untraced: bool,
 }
 
 impl Outbox {
@@ -145,6 +147,8 @@ impl Outbox {
         let bundle = |message: Outgoing| Some(message.sealed?.bundle);
         self.unforeseen
             .extend((bundle(message) != self.get(serial).and_then(bundle)).then_some(message.handle));
+        let is_awaited = |message: Outgoing| message.sealed.is_some() && !message.is_expired;
+        self.is_untraced |= is_awaited(message) != self.get(serial).is_some_and(is_awaited);
         if message.is_expired {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);
@@ -157,10 +161,11 @@ impl Outbox {
         for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe, Table::ReplacedBy] {
             records.remove(table, serial);
         }
+        self.is_untraced |= self.get(serial).is_some_and(|it| it.sealed.is_some() && !it.is_expired);
         self.unindex(serial);
         if self.messages.is_empty() {
             // An emptied tree keeps a node, and the lab has 100,000 idle apps.
-            *self = Self { next_serial: self.next_serial, ..Self::default() };
+            *self = Self { next_serial: self.next_serial, is_untraced: self.is_untraced, ..Self::default() };
         }
     }
 
@@ -207,6 +212,11 @@ impl Outbox {
 
     pub fn unaccepted(&self, bundle: &BundleId) -> Option<u64> {
         self.unaccepted.get(bundle).copied()
+    }
+
+    /// The serials of the unexpired messages, from the one that has longest to live.
+    pub fn last_to_expire(&self) -> impl Iterator<Item = u64> {
+        self.expiries.iter().rev().map(|&(_, serial)| serial)
     }
 
     /// The soonest expiry, and whose it is.

@@ -738,3 +738,46 @@ fn a_change_that_a_full_node_refuses_passes_no_waiting_post() -> Result<(), Erro
     assert_eq!(world.family(B).map(|it| it.name).as_deref(), Some("Street"));
     Ok(())
 }
+
+#[test]
+fn a_block_of_a_member_whom_the_backup_lacks_holds_in_the_group() -> Result<(), Error> {
+    let mut world = World::with_group(3, 2);
+    let backup = world.backup(B);
+    world.edit(A, &[C], &[])?;
+    world.flush();
+    world.block(B, C)?;
+    world.pump(B);
+    world.restore(B, backup, true);
+    world.calm(5);
+    assert_eq!(world.listed(B), [A, B, C]);
+    world.post(B, "at the school")?;
+    world.post(C, "coming")?;
+    world.calm(5);
+    assert_eq!([A, B, C].map(|who| world.posts(who).len()), [2, 0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_restored_app_stays_in_a_group_whose_maker_was_blocked_after_she_joined() -> Result<(), Error> {
+    let mut world = World::strangers(3);
+    world.trust(B, A, Trust::Accepted)?;
+    world.pump(B);
+    let (backup, edit) = (world.backup(B), world.edit_of(&[B, C], &[]));
+    world.apps[A].make_group(world.now, FAMILY, "Ana", GroupEdit { name: Some("Family".into()), ..edit })?;
+    world.pump(A);
+    world.flush();
+    world.block(B, A)?;
+    world.pump(B);
+    (0..2).for_each(|_| world.restore(B, backup.clone(), true));
+    world.post(C, "the water is rising")?;
+    world.calm(10);
+    assert_eq!([B, C].map(|who| world.listed(who)), [[A, B, C]; 2]);
+    // That gives him no way to bring her back.
+    world.edit(B, &[], &[B])?;
+    world.calm(10);
+    world.edit(A, &[B], &[])?;
+    world.post(C, "hello")?;
+    world.calm(10);
+    assert_eq!(world.listed(C), [A, C]);
+    Ok(())
+}

@@ -27,6 +27,7 @@ mod roster;
 mod sending;
 mod starts;
 mod thieves;
+mod traces;
 mod trains;
 mod unread;
 mod untold;

@@ -397,3 +397,74 @@ fn her_own_roster_keeps_nothing_away_that_a_lifted_block_discarded() {
     world.calm(2);
     assert_eq!(shown(&world), [b"after it"]);
 }
+
+#[test]
+fn what_a_new_block_discards_stays_away_though_an_earlier_one_was_brought_back() {
+    let mut world = World::friends();
+    set_trust(&mut world, Trust::Blocked);
+    world.restore(B, world.backup(B), true);
+    set_trust(&mut world, Trust::Accepted);
+    world.calm(2);
+    let backup = world.backup(B);
+    set_trust(&mut world, Trust::Blocked);
+    world.send(A, B, "discarded");
+    world.flush();
+    world.restart(B);
+    world.restore(B, backup, true);
+    set_trust(&mut world, Trust::Accepted);
+    world.calm(5);
+    assert!(shown(&world).is_empty(), "it is shown");
+}
+
+/// The sample is B's. It lists a text to A that B wrote at the start, as message 1, and its verdict.
+#[test]
+fn a_roster_of_unconfirmed_messages_opens() {
+    let mut world = World::friends();
+    world.deposits.insert(B, vec![bytes::Bytes::from_static(include_bytes!("roster_4.bin"))]);
+    world.restore(B, world.backup(B), true);
+    world.wait(Draft::DEFAULT_LIFETIME);
+    let report = Event::Forgotten { to: world.card(A).key, id: harbor_client::MessageId(1), holds: true };
+    assert!(world.history(B).contains(&report));
+}
+
+#[test]
+fn one_whom_the_backup_lacks_is_read_or_kept_away_however_often_it_is_restored() {
+    for is_blocked in [false, true] {
+        let mut world = World::strangers(3);
+        let backup = world.backup(B);
+        world.send(A, B, "hello");
+        world.flush();
+        is_blocked.then(|| set_trust(&mut world, Trust::Blocked));
+        world.outlook = BUSY;
+        for _ in 0..3 {
+            world.restore(B, backup.clone(), true);
+            world.restart(B);
+        }
+        world.send(A, B, "again");
+        world.calm(3);
+        assert_eq!(shown(&world).len(), usize::from(!is_blocked));
+        world.outlook = Outlook::Fast;
+        world.calm(3);
+        assert_eq!(shown(&world).len(), usize::from(!is_blocked));
+        set_trust(&mut world, Trust::Accepted);
+        world.wait(secs(600));
+        world.send(A, B, "welcome");
+        world.calm(3);
+        assert_eq!(shown(&world).last().unwrap(), b"welcome");
+    }
+}
+
+#[test]
+fn a_block_that_has_no_stamp_as_0_5_0_made_it_outlasts_a_restore() {
+    use harbor_client::Storage;
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    set_trust(&mut world, Trust::Blocked);
+    let (mut upgraded, stamp) = (world.backup(B), 63 << 56);
+    assert!(upgraded.get(stamp).unwrap().is_some());
+    upgraded.commit([(stamp, None)].into(), &[]).unwrap();
+    world.deposits.clear();
+    world.restore(B, upgraded, false);
+    world.restore(B, backup, true);
+    assert_eq!(world.apps[B].contacts().unwrap()[0].trust, Trust::Blocked);
+}

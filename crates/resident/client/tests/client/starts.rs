@@ -272,23 +272,6 @@ fn a_text_from_before_a_restore_stands_above_those_after_it() {
     }
 }
 
-fn after_a_forgotten_text_has_expired() -> (World, harbor_client::MessageId) {
-    let mut world = World::friends();
-    let backup = world.backup(A);
-    let id = world.send(A, B, "lost");
-    world.take_air();
-    world.restore(A, backup, true);
-    world.flush();
-    world.wait(Draft::DEFAULT_LIFETIME * 2);
-    (world, id)
-}
-
-#[test]
-fn a_restored_sender_is_told_of_the_restore_and_nothing_of_a_text_that_her_backup_lacks() {
-    let (world, id) = after_a_forgotten_text_has_expired();
-    assert!(world.was_warned(A) && world.fate(A, id).is_empty());
-}
-
 #[test]
 fn every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_the_same_words() {
     for seed in 0..300 {
@@ -322,13 +305,6 @@ fn every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_t
             sent.len()
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "she is told nothing")]
-fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
-    let (world, id) = after_a_forgotten_text_has_expired();
-    assert!(!world.fate(A, id).is_empty(), "she is told nothing");
 }
 
 /// Among so many lives, two are all but sure to choose one of a number's 65,536 keys.

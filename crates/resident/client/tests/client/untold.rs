@@ -266,6 +266,8 @@ fn a_file_that_an_earlier_life_may_have_sent_is_refused_with_that_doubt() {
     world.move_to(A, Some(HOME));
     world.flush();
     world.refuses_bulk = true;
+    // Its roster is out of reach.
+    world.deposits.clear();
     world.restore(A, copy, false);
     world.calm(5);
     assert_eq!(world.screen(B, A), ["photo"]);
@@ -340,8 +342,7 @@ fn three_texts_that_use_numbers_again_keep_their_order_though_they_come_in_rever
 }
 
 #[test]
-#[should_panic(expected = "she is told that it was refused")]
-fn known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused() {
+fn a_file_that_an_earlier_life_sent_is_not_called_refused() {
     let mut world = World::friends();
     world.move_to(A, None);
     let id = world.send_as(A, B, Class::Bulk, "photo", Draft::DEFAULT_LIFETIME);
@@ -353,4 +354,21 @@ fn known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused() {
     world.calm(5);
     assert_eq!(world.screen(B, A), ["photo"]);
     assert!(!world.fate(A, id).concat().contains("Overload"), "she is told that it was refused");
+}
+
+#[test]
+fn a_file_that_an_earlier_life_was_refused_is_not_sent() {
+    let mut world = World::friends();
+    world.move_to(A, None);
+    let id = world.send_as(A, B, Class::Bulk, "photo", Draft::DEFAULT_LIFETIME);
+    let copy = world.backup(A);
+    world.refuses_bulk = true;
+    world.move_to(A, Some(HOME));
+    world.refuses_bulk = false;
+    for _ in 0..2 {
+        world.restore(A, copy.clone(), false);
+        world.calm(5);
+        assert!(world.screen(B, A).is_empty(), "it is sent");
+        assert!(world.fate(A, id).concat().starts_with("Overload"));
+    }
 }

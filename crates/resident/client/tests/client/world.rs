@@ -298,7 +298,8 @@ impl World {
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Deposit { sealed, replaces } => {
                 let held = self.deposits.entry(who).or_default();
-                held.retain(|_| !replaces);
+                let is_single = |piece: &Bytes| piece[0] == harbor_bundle::app::SINGLE_DEPOSIT;
+                held.retain(|old| is_single(old) != is_single(&sealed) || !(replaces || is_single(old)));
                 held.push(sealed);
             }
             ToNode::AskDesk => {

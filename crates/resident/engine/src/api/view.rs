@@ -318,6 +318,8 @@ pub enum State {
     Replaced,
     /// Ours, and still waiting in the backup that was restored. It may have gone since, and will not go now.
     Withheld,
+    /// Ours, written after the backup that was restored, so it has no words. No confirmation is known, and its lifetime has passed.
+    Forgotten,
     /// A reply to a call that a colleague sent.
     Colleagues,
 

@@ -121,16 +121,16 @@ impl Engine {
         let end = under_way.end_of_needs.map_or(Ok(None), |id| store.tiding(id))?;
         let mut needs: Vec<Message> =
             written.needs.iter().filter_map(|&id| store.tiding(id).transpose()).collect::<Result<_, _>>()?;
-        let (has_had_needs, restored_ms) = (end.is_some() || !needs.is_empty(), store.own_restore_ms()?);
+        let (has_had_needs, went_back_after) = (end.is_some() || !needs.is_empty(), store.went_back_after()?);
         needs.retain(|it| !matches!(it.state, State::Cancelled | State::Replaced));
         let husks = store.husks(key)?;
         let has_all_words = needs.extract_if(.., |it| husks.contains(&it.id)).count() == 0;
-        if has_all_words && (restored_ms.is_none() || end.map(|it| it.at_ms) > restored_ms) {
+        if has_all_words && (went_back_after.is_none() || end.map(|it| it.id) > went_back_after) {
             return Ok(Restatement { ends_needs: has_had_needs, needs, is_whole: true });
         }
         // The reader may know more than we do: words that we have erased, or what our own restore has undone.
         needs.retain(|it| {
-            it.state == State::Delivered && Some(it.at_ms) > restored_ms && under_way.check_in <= lost_up_to
+            it.state == State::Delivered && Some(it.id) > went_back_after && under_way.check_in <= lost_up_to
         });
         Ok(Restatement { ends_needs: false, needs, is_whole: !has_had_needs })
     }

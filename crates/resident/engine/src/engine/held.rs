@@ -4,7 +4,7 @@
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
 //!
 //! A post that was written with no gateway waits in the same way for the texts that are there, which may remove a member.
-//! After a restore, messages wait for the roster, which says whom the lost device had blocked.
+//! After a restore, messages and drafts wait for the roster, which says whom the lost device had blocked.
 
 use std::time::Duration;
 
@@ -130,7 +130,9 @@ impl Engine {
         match packet {
             ToApp::Desk { .. } | ToApp::Calls(_) => awaits_plan,
             &ToApp::Admitted { request } => {
+                let is_urgent = || self.client.as_ref().is_some_and(|client| client.has_unsealed_emergency());
                 self.held.awaits_mail_until.is_some() && self.has_unsealed_post(Some(request))
+                    || self.held.awaits_roster_until.is_some() && !is_urgent()
             }
             ToApp::Deliver(delivery) => {
                 let envelope = &delivery.envelope;

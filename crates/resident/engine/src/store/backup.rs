@@ -110,9 +110,15 @@ impl Store {
         Ok(self.value(sql, [revision, LEAST_LEAP])?.unwrap_or(revision))
     }
 
+    /// A line's id says whether it is from before this, whatever the clock has read.
+    pub(super) fn note_going_back(&self) -> rusqlite::Result<()> {
+        self.run("UPDATE profile SET restored_after = (SELECT coalesce(max(id), 0) FROM message)", [])
+    }
+
     /// It may have filled any gap.
     pub(super) fn note_other_device(&self, revisions: &mut Revisions) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET restored_at_ms = ?, is_moved_out = 0", [self.now_ms.get()])?;
+        self.note_going_back()?;
         self.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
         self.run(
             "UPDATE contact SET is_from_backup = 1 WHERE key NOT IN (SELECT group_key FROM member)",

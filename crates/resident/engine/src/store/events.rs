@@ -50,6 +50,26 @@ impl Store {
             Event::Revived { id } => self.advance(*id, State::Waiting, None, revisions),
             Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
+            Event::Forgotten { to, id, holds: true } => {
+                let sql =
+                    "SELECT 1 FROM message WHERE label = ?1 UNION ALL SELECT 1 FROM copy WHERE label = ?1
+                    UNION ALL SELECT 1 FROM erased_label WHERE label = ?1";
+                // The backup had it as a draft, whose line says that it may not have gone.
+                if self.value::<bool>(sql, [id.0.cast_signed()])?.is_some() {
+                    return Ok(());
+                }
+                let line = put(to, Place::Ours(*id), State::Forgotten)?;
+                self.run("UPDATE message SET is_unread = 1 WHERE id = ?", [line])?;
+                self.run(
+                    "UPDATE contact SET activity = ? WHERE key = ?",
+                    (revisions.take(), hex::encode(to.0)),
+                )
+            }
+            Event::Forgotten { id, .. } => {
+                let sql = "UPDATE message SET state = 'vacant', is_unread = 0, revision = ?
+                    WHERE label = ? AND state = 'forgotten'";
+                self.run(sql, (revisions.take(), id.0.cast_signed()))
+            }
             Event::Postponed { id, cause } => {
                 let sql = "UPDATE message SET refusal = ?, revision = ? WHERE label = ? AND state = ?";
                 let why = cause.map(explain_wait).map(Spelt);
@@ -74,9 +94,9 @@ impl Store {
             Event::RecalledBlock { from, span, holds } => {
                 let sql = "SELECT pos FROM message WHERE contact = ? AND state IN ('received', 'folded')
                     AND may_be_from_block != ? AND written_at_ms BETWEEN ? AND ?
-                    AND at_ms BETWEEN (SELECT restored_at_ms FROM profile) AND ?";
+                    AND id > (SELECT restored_after FROM profile)";
                 let [start, end] = [span.start, span.end].map(|it| (it.as_micros() / 1000).cast_signed());
-                let params = (hex::encode(from.0), holds, start, end, self.now_ms.get());
+                let params = (hex::encode(from.0), holds, start, end);
                 let positions = self.rows(sql, params, |row| row.get(0))?;
                 positions.into_iter().try_for_each(|pos| self.label_from_block(from, pos, *holds, revisions))
             }
@@ -137,6 +157,7 @@ impl Store {
             Event::Identified { stand_in, key } => self.identify(stand_in, key, revisions),
             Event::Aliased { .. } => Ok(()),
             Event::Returned => self.note_other_device(revisions),
+            Event::WentBack => self.note_going_back(),
             Event::Call(event) => self.record_call(event, revisions),
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
             // Alerts are in the client's own records.

@@ -104,8 +104,9 @@ impl Store {
         Ok(self.value("SELECT restored_after FROM contact WHERE key = ?", [hex::encode(key.0)])?.flatten())
     }
 
-    pub fn own_restore_ms(&self) -> rusqlite::Result<Option<i64>> {
-        Ok(self.value("SELECT restored_at_ms FROM profile", [])?.flatten())
+    /// Our app may have forgotten lines that came after the one with this id.
+    pub fn went_back_after(&self) -> rusqlite::Result<Option<i64>> {
+        Ok(self.value("SELECT restored_after FROM profile", [])?.flatten())
     }
 
     pub fn replaced_check_ins(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {

@@ -45,7 +45,7 @@ pub use tidings::Tidings;
 use crate::api::{Cause, Problem};
 
 /// Each leads to the next version, and the first from an empty database. A released one never changes.
-const MIGRATIONS: [&str; 8] = [
+const MIGRATIONS: [&str; 9] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
@@ -54,6 +54,7 @@ const MIGRATIONS: [&str; 8] = [
     include_str!("migrations/6.sql"),
     include_str!("migrations/7.sql"),
     include_str!("migrations/8.sql"),
+    include_str!("migrations/9.sql"),
 ];
 /// These two of version 7 have a row for every message, and so may need more room than a full device has. They only
 /// make reading faster, so they are left out of a migration, and built at the first start that has the room.

@@ -350,8 +350,7 @@ fn while_he_has_erased_a_need_his_others_stand_once_for_a_restored_reader() {
 }
 
 #[test]
-#[should_panic(expected = "it has ended")]
-fn known_issue_an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
+fn an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
     let mut street = relatives();
     street.send_item(BEN, "Ana", NEED, "water");
     street.stop(BEN);

@@ -199,7 +199,17 @@ fn a_name_is_only_the_line_before_a_card_whatever_ends_the_lines() {
 
 /// Her home and its mirror have the roster, and are off while she is restored at Ben's gateway, where he writes.
 fn before_the_roster_comes(is_lifted: bool) -> County {
+    restored_on_a_clock(is_lifted, [0; 2])
+}
+
+/// Her clock is so many hours fast as she restores, and from then on. Her first phone's and the gateways' are one hour fast.
+fn restored_on_a_clock(is_lifted: bool, hours: [u64; 2]) -> County {
     let mut street = street();
+    let [restored, later] = hours.map(|it| Duration::from_secs(3600 * it));
+    if hours != [0; 2] {
+        street.gateways_ahead = Duration::from_secs(3600);
+        [ANA, BEN].into_iter().for_each(|who| street.apps[who].wall_ahead = street.gateways_ahead);
+    }
     street.know(ANA, &[BEN]);
     street.know(BEN, &[ANA]);
     street.say(BEN, "Ana", "Hello");
@@ -212,7 +222,10 @@ fn before_the_roster_comes(is_lifted: bool) -> County {
         street.order(ANA, Command::Unblock { contact: "Ben".into() });
         street.run_s(60);
     }
+    street.apps[ANA].wall_ahead = restored;
     street.restore(ANA, backup);
+    street.stop(ANA);
+    street.apps[ANA].wall_ahead = later;
     [HALL, QUAY].into_iter().for_each(|node| street.kill_node(node));
     street.start_node(HILL);
     [ANA, BEN].into_iter().for_each(|who| street.go(who, HILL));
@@ -233,6 +246,17 @@ fn what_was_shown_before_a_slow_roster_told_of_its_senders_block_is_folded_then(
 }
 
 #[test]
+fn it_is_folded_whatever_the_restored_devices_clock_says() {
+    for hours in [[2, 1], [2, 2], [0, 1], [2, 0]] {
+        let mut street = restored_on_a_clock(false, hours);
+        [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
+        street.run_s(300);
+        assert_eq!(street.has_read(ANA), ["Hello"], "{hours:?}");
+        assert_eq!(states(&mut street, ANA, "Ben").last(), Some(&State::Folded), "{hours:?}");
+    }
+}
+
+#[test]
 fn a_slow_roster_leaves_what_he_wrote_after_the_block_unfolded() {
     let mut street = before_the_roster_comes(true);
     [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
@@ -245,4 +269,48 @@ fn a_slow_roster_leaves_what_he_wrote_after_the_block_unfolded() {
 #[should_panic(expected = "it is shown")]
 fn known_issue_a_block_holds_after_a_restore_while_its_roster_is_out_of_reach() {
     assert_eq!(before_the_roster_comes(false).has_read(ANA), ["Hello"], "it is shown");
+}
+
+#[test]
+fn a_text_that_her_backup_lacks_gets_a_line_if_it_expires_and_none_if_it_arrives() {
+    for gateway in [HALL, HILL] {
+        let mut street = street();
+        street.know(ANA, &[BEN, CAI]);
+        let backup = street.back_up(ANA);
+        [BEN, CAI].into_iter().for_each(|who| street.stop(who));
+        ["Ben", "Cai"].into_iter().for_each(|name| _ = street.say(ANA, name, "Come home"));
+        street.run_s(5);
+        street.restore(ANA, backup);
+        street.go(ANA, gateway);
+        street.run_s(60);
+        street.start(CAI);
+        street.run_s(60);
+        street.stop(ANA);
+        street.stop(CAI);
+        (0..street.plan.region.nodes.len()).for_each(|node| street.kill_node(node));
+        street.run(harbor_client::Draft::DEFAULT_LIFETIME);
+        street.start_node(gateway);
+        street.go(ANA, gateway);
+        street.run_s(5);
+        let forgotten = |street: &mut County, name| states(street, ANA, name).contains(&State::Forgotten);
+        assert_eq!(["Ben", "Cai"].map(|name| forgotten(&mut street, name)), [true, false]);
+        assert_eq!(street.look_at(ANA, "Ben").unread, 1);
+    }
+}
+
+#[test]
+fn what_she_writes_just_after_a_restore_goes_to_nobody_whom_she_had_blocked() {
+    for gateway in [HALL, HILL] {
+        let mut street = street();
+        street.know(ANA, &[BEN, CAI]);
+        let backup = street.back_up(ANA);
+        street.order(ANA, Command::SetTrust { contact: "Ben".into(), trust: Trust::Blocked });
+        street.run_s(5);
+        street.restore(ANA, backup);
+        ["Ben", "Cai"].into_iter().for_each(|name| _ = street.send_item(ANA, name, NEED, "at the school"));
+        street.go(ANA, gateway);
+        street.run_s(60);
+        assert_eq!([BEN, CAI].map(|who| street.has_read(who).len()), [0, 1], "{gateway}");
+        assert!(states(&mut street, ANA, "Ben").contains(&State::Cancelled));
+    }
 }

@@ -201,6 +201,21 @@ impl<S: Storage> Client<S> {
         self.note_in_groups(|replica| replica.note_unblocking(now, [me, key]));
     }
 
+    /// She was in these before she blocked whoever had added her, so a restored app must not decline them.
+    pub(super) fn note_kept_groups(&mut self) -> Result<(), Error> {
+        let me = self.card().key;
+        for id in self.groups.those(|replica| replica.list.has(&me)) {
+            let entries = &self.groups.replicas[&id].list.entries;
+            let Entry { turn, by, .. } = entries[&me];
+            if let Some(author) = entries.keys().find(|key| start_of(key) == by)
+                && self.trust_of(author)? == Trust::Blocked
+            {
+                self.keep_group((id, turn as u8));
+            }
+        }
+        Ok(())
+    }
+
     /// Stores each group for which `note` returns true.
     fn note_in_groups(&mut self, mut note: impl FnMut(&mut Replica) -> bool) {
         for (id, replica) in &mut self.groups.replicas {
@@ -262,7 +277,11 @@ impl<S: Storage> Client<S> {
                 Some(shown) => replica.hear(now, [me, from], shown, said),
                 None => replica.overhear([me, from], &said.word),
             };
-            if !was_in && replica.list.has(&me) && blocked.contains(&replica.list.entries[&me].by) {
+            if !was_in
+                && replica.list.has(&me)
+                && blocked.contains(&replica.list.entries[&me].by)
+                && !client.traces.kept_groups.contains(&(id, replica.list.turn_of(&me) as u8))
+            {
                 replica.decline(now, me);
                 heard.changes.clear();
             }

@@ -1,0 +1,137 @@
+//! What a restored app says of the messages that its backup lacks.
+
+use bytes::Bytes;
+use harbor_bundle::app::ToApp;
+use harbor_client::{Draft, Event, MessageId, Trust};
+use rand::{RngExt, SeedableRng};
+
+use crate::world::{A, B, C, HOME, World, secs};
+
+/// Those that A's app now says have expired.
+fn reported(world: &World) -> Vec<MessageId> {
+    let mut ids = Vec::new();
+    for event in world.history(A) {
+        if let Event::Forgotten { id, holds, .. } = *event {
+            assert_ne!(ids.contains(&id), holds, "it is said twice");
+            ids.retain(|&it| it != id);
+            ids.extend(holds.then_some(id));
+        }
+    }
+    ids
+}
+
+fn hand_back(world: &mut World, pieces: Vec<Bytes>) {
+    pieces.into_iter().for_each(|piece| world.tell(A, ToApp::Deposit(piece)));
+    world.pump(A);
+}
+
+#[test]
+fn a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
+    for (to, is_told) in [(B, true), (B, false), (C, true), (C, false)] {
+        let mut world = World::on_devices(0);
+        let backup = world.backup(A);
+        let id = world.send(A, to, "lost");
+        world.take_air();
+        world.restore(A, backup, is_told);
+        world.flush();
+        world.wait(Draft::DEFAULT_LIFETIME - secs(60));
+        world.restart(A);
+        assert_eq!(reported(&world), []);
+        world.wait(secs(120));
+        world.restart(A);
+        assert_eq!(reported(&world), [id], "she is told nothing");
+        assert!(world.history(A).contains(&Event::Forgotten { to: world.card(to).key, id, holds: true }));
+        assert_eq!(world.history(A).contains(&Event::WentBack), !is_told);
+    }
+}
+
+#[test]
+fn an_app_that_only_restarts_and_moves_recalls_nothing() {
+    let mut world = World::on_devices(0);
+    world.send(A, B, "text");
+    let stale = world.deposits[&A].clone();
+    world.flush();
+    world.restart(A);
+    hand_back(&mut world, stale);
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert!(reported(&world).is_empty() && !world.history(A).contains(&Event::WentBack));
+}
+
+#[test]
+fn a_late_receipt_takes_the_report_back() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    let id = world.send(A, B, "slow");
+    let text = world.take_one();
+    assert!(world.hand(B, &text));
+    let receipt = world.take_one();
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert_eq!(reported(&world), [id]);
+    world.hand(A, &receipt);
+    assert_eq!(reported(&world), []);
+}
+
+#[test]
+fn a_stale_roster_leaves_no_report_whether_it_comes_first_or_last() {
+    for is_first in [true, false] {
+        let mut world = World::friends();
+        let backup = world.backup(A);
+        world.send(A, B, "delivered");
+        let mut rosters = [world.deposits[&A].clone(), Vec::new()];
+        world.flush();
+        rosters[1] = world.deposits.remove(&A).unwrap();
+        rosters.rotate_left(usize::from(!is_first));
+        world.restore(A, backup, true);
+        for roster in rosters {
+            hand_back(&mut world, roster);
+            world.wait(Draft::DEFAULT_LIFETIME * 2);
+        }
+        assert_eq!(reported(&world), []);
+    }
+}
+
+#[test]
+fn a_report_lifts_no_block_that_the_backup_lacks() {
+    let mut world = World::friends();
+    let (backup, key) = (world.backup(A), world.card(C).key);
+    world.send(A, C, "lost");
+    world.apps[A].set_trust(world.now, &key, Trust::Blocked).unwrap();
+    world.pump(A);
+    world.take_air();
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    world.send(C, A, "unwanted");
+    world.flush();
+    assert!(world.screen(A, C).is_empty());
+}
+
+#[test]
+fn just_those_that_never_came_are_reported_whatever_came_before_or_after_the_restores() {
+    for seed in 0..300 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = if rng.random() { World::friends() } else { World::strangers(3) };
+        (0..rng.random_range(0..3)).for_each(|_| _ = world.send(A, B, "old"));
+        world.flush();
+        let (backup, mut lost, mut slow) = (world.backup(A), Vec::new(), Vec::new());
+        for _ in 0..rng.random_range(1..8) {
+            let id = world.send(A, rng.random_range(B..=C), "text");
+            match rng.random_range(0..3) {
+                0 => lost.extend(world.take_air().iter().any(|it| it.is_message()).then_some(id)),
+                1 => slow.extend(world.take_air()),
+                _ => world.flush(),
+            }
+        }
+        for _ in 0..rng.random_range(1..3) {
+            world.wait(secs(1));
+            world.restore(A, backup.clone(), true);
+        }
+        world.move_to(A, Some(HOME));
+        world.air.extend(slow);
+        world.flush();
+        world.wait(Draft::DEFAULT_LIFETIME + secs(1));
+        let mut reported = reported(&world);
+        reported.sort();
+        assert_eq!(reported, lost, "seed {seed}");
+    }
+}

@@ -1,0 +1,15 @@
+# Nobody reported the expiry of a message that its sender's backup lacked
+
+**Found by** a model that gathered the faults on record.
+
+**How it showed.** Ana wrote to Ben after her backup, and lost her phone. The text expired on its way, and her restored app never said so.
+
+**Cause.** The message's id, its expiry and the digest that checks its receipt were only on the lost device.
+
+**Fix.** [Her roster lists them.](../traces.md) The restored app checks their receipts, and gives a line to each that expires with none.
+
+**Tests.** The client's `traces.rs`, and `a_text_that_her_backup_lacks_gets_a_line_if_it_expires_and_none_if_it_arrives` in the engine.
+
+**Cost.** A node and its mirror each write a small record when a message is sealed, and another when it is settled. A restore at another gateway has one more text mailed to it. A node gives rosters 4 MiB in place of 2. The app's database has version 9.
+
+**Left.** An app that no roster reaches [can't know](../../docs/limits.md#backups-and-devices). A roster lists 64 messages.
