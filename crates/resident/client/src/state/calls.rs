@@ -118,6 +118,9 @@ pub struct Pursuit {
     pub is_asking: bool,
     /// It may have been closed since the backup.
     pub is_from_backup: bool,
+    /// Another county's desks get it too. A device says so again at each start, while it waits.
+    #[serde(skip)]
+    pub is_shared: bool,
 }
 
 /// A reply that a caller knows of, by its position.

@@ -25,6 +25,8 @@ const REPEAT_SHIFT: u32 = 5;
 const LONG_REPEAT: u32 = 7;
 /// The same, with a signature behind it. Only the earlier form has nonces this small.
 const SIGNED: u32 = 6;
+/// A fifth byte, of zero, says that a call [is shared](CallText::is_shared). Earlier releases read the same nonce from those five.
+const NONCE_BYTES: usize = 4;
 
 /// A step is at most 11 m.
 const STEPS_A_DEGREE: f64 = 1e4;
@@ -60,6 +62,8 @@ pub struct CallText {
     pub form: u64,
     /// Random, so that no two presses make the same call.
     pub nonce: u32,
+    /// Its caller has given the same words to another county's desks.
+    pub is_shared: bool,
     pub is_walk_up: bool,
     pub written: Written,
     /// Absent at home.
@@ -155,7 +159,7 @@ pub enum Remark {
         word: CallId,
         unix_s: u32,
     },
-    /// It came so late that a node may have sent a copy to another desk.
+    /// It came so late that a node may have sent a copy to another desk, or its caller has given it to another county's.
     Late,
     /// The reply with this nonce was not confirmed in its lifetime.
     Expired([u8; 4]),
@@ -380,6 +384,10 @@ impl CallText {
         let mut bytes = vec![flags | (repeat << REPEAT_SHIFT) as u8];
         if self.signature.is_some() || repeat == LONG_REPEAT {
             put(&mut bytes, &self.nonce);
+            if self.is_shared && bytes.len() == 1 + NONCE_BYTES {
+                bytes[NONCE_BYTES] |= 0x80;
+                bytes.push(0);
+            }
         }
         self.signature.iter().for_each(|signature| put(&mut bytes, signature));
         bytes.extend(self.written.encode());
@@ -412,9 +420,13 @@ impl CallText {
         let has = |bit: u8| flags >> bit & 1 == 1;
         let repeat = u32::from(flags) >> REPEAT_SHIFT;
         let is_signed = repeat == SIGNED && form != Self::EARLIER;
+        let has_nonce = is_signed || repeat == LONG_REPEAT;
         let text = Self {
             form,
-            nonce: if is_signed || repeat == LONG_REPEAT { take(bytes)? } else { repeat },
+            is_shared: has_nonce
+                && bytes.iter().position(|byte| byte & 0x80 == 0) == Some(NONCE_BYTES)
+                && bytes[NONCE_BYTES] == 0,
+            nonce: if has_nonce { take(bytes)? } else { repeat },
             signature: is_signed.then(|| take(bytes)).transpose()?,
             is_walk_up: has(0),
             written: Written::take(bytes)?,

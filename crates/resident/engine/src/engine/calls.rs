@@ -21,7 +21,7 @@ const CALLERS_MEMORY: Duration = Duration::from_secs(14 * 86_400);
 
 /// The most that a call says of who makes it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Tells {
+pub(super) enum Tells {
     Nothing,
     Name,
     NameAndKey,
@@ -161,7 +161,7 @@ impl Engine {
     }
 
     /// The label of the call that more words would follow, and that call.
-    fn open_call(&self) -> Result<Option<(Label, Call)>, Problem> {
+    pub(super) fn open_call(&self) -> Result<Option<(Label, Call)>, Problem> {
         let calls = self.store.own_calls()?;
         let Some(first) = calls.first() else { return Ok(None) };
         if calls.len() >= harbor_client::MOST_WORDS || !self.store.has_open_call()? {
@@ -170,7 +170,7 @@ impl Engine {
         Ok(self.store.label_of(first.id)?.zip(first.call.clone()))
     }
 
-    fn place_call(
+    pub(super) fn place_call(
         &mut self,
         label: Label,
         (words, age): (Body, Duration),

@@ -268,3 +268,52 @@ fn a_backup_has_a_visits_open_call() {
     coast.run_s(10);
     assert_eq!(coast.texts(ana, &coast.network(HILL)), ["Chest pain", "A nurse is coming"]);
 }
+
+/// Ana calls with no gateway, and then comes to this county.
+fn call_from_the_road(to: usize) -> (Coast, usize) {
+    let (mut coast, ana) = Coast::joined();
+    coast.call(ana, "On the roof");
+    coast.go(ana, Some(to));
+    (coast, ana)
+}
+
+#[test]
+fn each_of_two_counties_desks_is_told_that_another_may_have_a_call() {
+    for (to, desks) in [(HILL, &[BAY, HILL][..]), (MOOR, &[BAY]), (BAY, &[BAY])] {
+        let (mut coast, _) = call_from_the_road(to);
+        for &desk in desks {
+            assert_eq!(coast.lines(desk, "").remove(0).call.unwrap().may_be_elsewhere, to == HILL, "{desk}");
+        }
+    }
+}
+
+#[test]
+fn a_further_call_at_a_host_reaches_her_own_desk_while_that_has_her_open_call() {
+    for mark in [Mark::Taken, Mark::Closed] {
+        let (mut coast, ana) = call_from_the_road(HILL);
+        let messages = vec![coast.lines(BAY, "")[0].id];
+        coast.ask::<()>(BAY, "", Command::MarkCalls { messages, mark, take_over: false, seen: None });
+        coast.run_s(5);
+        coast.call(ana, "We have left");
+        coast.run_s(5);
+        let words = ["On the roof", "We have left"];
+        assert_eq!(coast.texts(HILL, ""), words);
+        assert_eq!(coast.texts(BAY, ""), words[..if mark == Mark::Taken { 2 } else { 1 }]);
+    }
+}
+
+#[test]
+fn a_call_to_a_host_that_has_no_name_joins_no_other_call_that_has_hers() {
+    for with_name in [true, false] {
+        let (mut coast, ana) = Coast::joined();
+        coast.go(ana, Some(BAY));
+        coast.call(ana, "On the roof");
+        coast.run_s(2);
+        coast.go(ana, Some(HILL));
+        let call =
+            Command::Call { label: Label::random(), words: "A fire".into(), with_name, position: None };
+        coast.ask::<Message>(ana, &coast.network(HILL), call);
+        coast.run_s(5);
+        assert_eq!(coast.texts(BAY, "").len(), 1 + usize::from(with_name));
+    }
+}

@@ -89,6 +89,11 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// Has this call tell its desk that another may have it, unless it has been sealed already.
+    pub fn note_call_is_shared(&mut self, id: MessageId) {
+        self.calls.own.values_mut().for_each(|call| call.pursuit.is_shared |= call.draft.id == id);
+    }
+
     /// How long ago one of this app's calls was written, though the clock have been set since.
     pub fn time_since_call(&self, now: Instant, id: MessageId) -> Option<Duration> {
         let call = self.calls.own.values().find(|call| call.draft.id == id)?;

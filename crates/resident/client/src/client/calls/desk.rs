@@ -120,7 +120,9 @@ impl<S: Storage> Client<S> {
         let has_been_elsewhere = part.stops.keys().any(|stop| stop.desk != here);
         // A node sends on a call that has waited long anywhere, or at all for a dispatcher who was away.
         let is_late = age + AGE_ERROR >= Call::UNANSWERED.min(self.link.attached_for(now));
-        if is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here) {
+        if opened.text.is_shared
+            || is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here)
+        {
             part.replies.extend(self.seal_remark(&Remark::Late));
         }
         // No gateway has noted where a copy went under an earlier release, or knows where a restored caller's call is.

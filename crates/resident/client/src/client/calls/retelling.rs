@@ -54,6 +54,7 @@ impl<S: Storage> Client<S> {
         let (whole, word) = self.word_at_desk(call)?;
         let (mailbox, secret, earlier) = (word.mailbox, word.secret.clone(), |time| earlier_by(time, age));
         let text = CallText {
+            is_shared: false,
             form: RETOLD_FORM,
             nonce: RETOLD_NONCE,
             is_walk_up,

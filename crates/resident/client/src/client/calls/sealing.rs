@@ -172,6 +172,7 @@ impl<S: Storage> Client<S> {
         CallText {
             form: CallText::USUAL,
             nonce,
+            is_shared: call.pursuit.is_shared,
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
             gateway,

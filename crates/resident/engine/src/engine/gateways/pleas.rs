@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::api::{Command, Content, Message, PAGE_ROWS, Problem, State};
+use harbor_client::Body;
+
+use crate::api::{Call, Command, Content, Label, Message, PAGE_ROWS, Problem, State};
+use crate::engine::calls::Tells;
 use crate::engine::sending::pack;
 use crate::link::Plea;
 use crate::{Engine, Now, party};
@@ -53,13 +56,43 @@ impl Engine {
 
     /// It has the resident's name only if they have given that to this network's desks.
     pub(crate) fn take_plea(&mut self, now: Now, plea: &Plea) -> Result<(), Problem> {
+        self.call_with(now, plea, |engine, words| {
+            engine.call_with_age(plea.label, words, plea.with_name, plea.position)
+        })
+    }
+
+    pub(crate) fn add_plea_to(&mut self, now: Now, plea: &Plea, open: (Label, Call)) -> Result<(), Problem> {
+        let follow = |engine: &mut Self, words| {
+            engine.place_call(plea.label, words, Tells::Name, plea.position, Some(open))
+        };
+        self.call_with(now, plea, follow)
+    }
+
+    /// The open call that a host's new one may be added to. One without a name goes with a call that has one only if
+    /// the host has had that too.
+    pub(crate) fn open_call_for(&self, plea: &Plea, host: &Self) -> Option<(Label, Call)> {
+        let is_hosts = |first| matches!(host.store.message_labelled(first), Ok(Some(_)));
+        self.open_call()
+            .ok()?
+            .filter(|(first, call)| plea.with_name || call.name.is_none() || is_hosts(*first))
+    }
+
+    pub(crate) fn note_shared(&mut self, plea: &Plea) {
+        self.client.iter_mut().for_each(|client| client.note_call_is_shared(plea.label.into()));
+    }
+
+    fn call_with(
+        &mut self,
+        now: Now,
+        plea: &Plea,
+        call: impl FnOnce(&mut Self, (Body, Duration)) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
         if self.store.message_labelled(plea.label)?.is_some() {
             return self.call_for(plea).map(drop).ok_or_else(|| Problem::invalid("that label is in use"));
         }
         let words = (pack(&Content::Emergency(plea.words.clone()), false)?, plea.age);
         self.store.set_for_emergency(true);
-        let outcome =
-            self.step(now, |engine| engine.call_with_age(plea.label, words, plea.with_name, plea.position));
+        let outcome = self.step(now, |engine| call(engine, words));
         self.store.set_for_emergency(false);
         outcome
     }

@@ -1,6 +1,7 @@
 //! Keeps the [place](crate::link::place) up to date, and sends calls to its desks.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -47,8 +48,30 @@ impl Device {
         let pleas = Vec::from_iter(hosts.chain([&self.home]).flat_map(|app| app.engine.waiting_pleas()));
         let here = self.desks().to_owned();
         // It still waits where it was made, and the page offers it from there.
-        pleas.iter().for_each(|plea| _ = self.take_plea(now, &here, plea));
+        for plea in &pleas {
+            _ = self.take_plea(now, &here, plea);
+            self.note_if_shared(plea);
+        }
         self.last_desks = here;
+    }
+
+    /// Two counties' desks don't hear each other's marks, so each is told that another may have these words.
+    fn note_if_shared(&mut self, plea: &Plea) {
+        let apps = super::apps(&mut self.home, &mut self.guests).map(|(_, app)| &mut app.engine);
+        let holders = Vec::from_iter(apps.filter(|engine| engine.call_for(plea).is_some()));
+        if holders.len() > 1 {
+            holders.into_iter().for_each(|engine| engine.note_shared(plea));
+        }
+    }
+
+    /// Whoever has the resident's open call at home may be on their way to them, and so gets a call to a host too.
+    fn tell_own_desks(&mut self, now: Now, network: &str, plea: &Plea) {
+        let host = self.guests.get(network).filter(|guest| self.home.has_treaty_with(&guest.app));
+        if let Some(open) = host.and_then(|host| self.home.engine.open_call_for(plea, &host.app.engine)) {
+            // The call has been made, whatever becomes of this.
+            _ = self.home.with_engine(now, |it| it.add_plea_to(now, plea, open));
+            self.note_if_shared(plea);
+        }
     }
 
     /// Once a desk here shows a call, a county that the resident has left must not get it as a new one on their return.
@@ -77,6 +100,10 @@ impl Device {
 
     /// Carries out a command in a network. If it amounts to a call, that is made where the resident is.
     pub(super) fn route(&mut self, now: Now, network: &str, command: Command) -> Result<Value, Problem> {
+        if let &Command::Call { label, ref words, with_name, position } = &command {
+            let plea = Plea { label, words: words.clone(), with_name, position, age: Duration::ZERO };
+            return self.command(now, network, command).inspect(|_| self.tell_own_desks(now, network, &plea));
+        }
         let app = self.app(network).filter(|_| !self.guests.is_empty());
         let Some((plea, app)) = app.and_then(|app| app.engine.plea_in(&command)).zip(app) else {
             return self.command(now, network, command);
@@ -97,6 +124,7 @@ impl Device {
         } else if follows && !is_repeat {
             // Whoever has the earlier call may be on their way to the resident.
             _ = self.command(now, network, command);
+            self.note_if_shared(&plea);
         }
         let message = self.app(&here).and_then(|app| app.engine.call_for(&plea));
         serde_json::to_value(message.map(|message| Placed { network: Some(here), message }))
