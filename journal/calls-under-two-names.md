@@ -40,7 +40,7 @@ The time of a close is by its dispatcher's clock. A fast one can bring a desk a 
 
 ## What is left
 
-An app whose folder was put back unnoticed doesn't ask all desks. Its new call finds the old one only if it is tried at a desk that has been a stop of that, which is the rule from the same gateway.
+An app whose folder was put back unnoticed doesn't ask all desks. Unless [quick links join the two](bugs/put_back_caller_split_call.md), its new call finds the old one only if it is tried at a desk that has been a stop of that, which is the rule from the same gateway.
 
 ## The cost
 

@@ -5,7 +5,7 @@ use harbor_store::{Config, MemoryDisk, Store};
 
 use crate::county::*;
 use crate::handovers::two_desks;
-use crate::stranded::{WORDS, long_county};
+use crate::stranded::{WORDS, long_county, long_county_at};
 
 /// Maria has taken Ana's call. Ana restores a backup from before it, and writes more while Maria is off.
 #[test]
@@ -203,9 +203,17 @@ fn a_call_that_two_desks_showed_under_different_releases_is_one_call() {
 }
 
 #[test]
+fn a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed() {
+    call_again_beside_another_desk(long_county());
+}
+
+#[test]
 #[should_panic(expected = "the second desk lacks her first words")]
-fn known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed() {
-    let (mut county, [near, _, far, ana]) = long_county();
+fn known_issue_a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches() {
+    call_again_beside_another_desk(long_county_at(64_000));
+}
+
+fn call_again_beside_another_desk((mut county, [near, _, far, ana]): (County, [usize; 4])) {
     take_two_words(&mut county, ana, near);
     county.stop(near);
     county.forget_own_calls(ana);

@@ -9,10 +9,14 @@ pub const WORDS: [&str; 3] = ["He fell", "At 12 Elm St", "He has stopped breathi
 
 /// Six gateways a kilometre apart, each joined to every other. The first three have desks, and Ana lives at the last.
 pub fn long_county() -> (County, [usize; 4]) {
+    long_county_at(100_000_000)
+}
+
+pub fn long_county_at(rate_bps: u32) -> (County, [usize; 4]) {
     let node = |at| format!("[[node]]\nname = 'n{at}'\nkind = 'gateway'\nx_km = {at}\nstorage_mib = 64\n");
     let link = |(a, b)| {
         format!(
-            "[[link]]\nname = '{a}-{b}'\na = 'n{a}'\nb = 'n{b}'\ncarrier = 'fiber'\nrate_bps = 100000000\n"
+            "[[link]]\nname = '{a}-{b}'\na = 'n{a}'\nb = 'n{b}'\ncarrier = 'fiber'\nrate_bps = {rate_bps}\n"
         )
     };
     let links = (0..6).flat_map(|b| (0..b).map(move |a| (a, b))).map(link);

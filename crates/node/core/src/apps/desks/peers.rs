@@ -11,7 +11,7 @@ use harbor_bundle::app::Untaken;
 use harbor_bundle::{
     Bundle, BundleId, Deferral, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route, Standing,
 };
-use harbor_calls::{Call, Name, Row, Stop};
+use harbor_calls::{Call, Name, Row, SIGN_BYTES, Stop};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Mark};
@@ -68,6 +68,8 @@ pub enum Note {
     Back(NodeId),
     /// A call's whole [`Row`], which has come by hand.
     Carried(Name, Bytes),
+    /// This desk has just shown a call with this sign, and wants any other open one that has it.
+    Seek(NodeId, [u8; SIGN_BYTES]),
 }
 
 #[derive(Default)]
@@ -498,6 +500,7 @@ impl Desks {
                     self.peers.review_way(cx, &mut self.table, node)
                 }
                 Note::Gone(_) | Note::Back(_) => {}
+                Note::Seek(desk, sign) => self.hear_seeker(cx, Stop { desk, gateway: from }, sign),
                 Note::AskAfter(call) => self.answer_for(cx, call),
                 Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row, false),
             }

@@ -178,10 +178,13 @@ impl Apps {
                 }
                 attachment.has.iter_mut().for_each(|has| _ = has.insert(name, call.digest()));
                 let (name, plan) = (table.open(cx, name, &call), cx.routes.graph().plan());
-                table.edit(cx, name, |replica| {
+                let news = table.edit(cx, name, |replica| {
                     replica.hear_app(stop, &replica.call().screen(call.clone(), plan, Source::OwnApp), plan)
                 });
                 table.touch(name);
+                if table.exactly(name).is_some_and(|entry| entry.need.is_some()) {
+                    self.desks.seek_kin(cx, stop, &news);
+                }
                 self.note_copies_sent_on(cx, &call);
             }
             FromDesk::Attended => {
