@@ -193,13 +193,20 @@ impl<S: Storage> Client<S> {
                 let is_introduced = matches!(incoming.header.form, Form::Introduction { .. })
                     // Any second envelope has an introduction.
                     && !entry.come.is_resealed;
-                // One that a block discarded stays unconfirmed, whatever was confirmed after it.
-                let is_unconfirmed = entry.settled > 0
-                    && !self.has_discarded(conversation.handle, entry.settled.saturating_add(1))?
+                // The sender names only her oldest unconfirmed message. A later one may have passed it, and been read.
+                let first = u64::from(entry.number).saturating_sub(positions.end - positions.start);
+                let begins_at_oldest = entry.settled > 0
+                    && first == u64::from(entry.settled) + 1
+                    && !self.has_discarded(conversation.handle, entry.settled.saturating_add(1))?;
+                let awaited_end = if conversation.inbox.is_of_this_life
                     || is_introduced && (entry.come.restored_at.is_none() || entry.come.is_former)
-                    || conversation.inbox.is_of_this_life;
-                if self.was_restored() && is_unconfirmed {
-                    self.events.push(Event::Awaited { from, positions: positions.clone() });
+                {
+                    positions.end
+                } else {
+                    positions.start + u64::from(begins_at_oldest)
+                };
+                if self.was_restored() && awaited_end > positions.start {
+                    self.events.push(Event::Awaited { from, positions: positions.start..awaited_end });
                 }
                 self.tell_of_discarded_among(conversation, positions)?;
             }

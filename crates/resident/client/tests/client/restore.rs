@@ -339,3 +339,31 @@ fn so_is_one_that_has_another_number_in_each_life() {
         assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
     });
 }
+
+#[test]
+fn a_text_that_passed_another_and_was_confirmed_before_a_restore_is_not_awaited() {
+    use harbor_client::Event;
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    world.send(A, B, "confirmed");
+    world.flush();
+    world.send(A, B, "slow");
+    world.take_air();
+    world.send(A, B, "passed it");
+    world.flush();
+    world.restore(B, backup, true);
+    for notice in world.take_air() {
+        world.hand(A, &notice);
+    }
+    world.take_air();
+    world.send(A, B, "afterwards");
+    let afterwards = world.take_air().pop().unwrap();
+    world.hand(B, &afterwards);
+    let lengths = |event: &Event| match event {
+        Event::Pending { positions, .. } => Some(("gap", positions.end - positions.start)),
+        Event::Awaited { positions, .. } => Some(("awaited", positions.end - positions.start)),
+        _ => None,
+    };
+    let told = Vec::from_iter(world.history(B).iter().filter_map(lengths));
+    assert_eq!(told[told.len() - 2..], [("gap", 2), ("awaited", 1)]);
+}
