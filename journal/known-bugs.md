@@ -44,14 +44,14 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
 | `false_gap_for_replaced_check_in` | Fixed | `replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | [Its own file](bugs/false_gap_for_replaced_check_in.md) has the cause. |
 | `gap_pending_behind_undated_text` | Open | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
-| `put_back_caller_split_call` | Open | `known_issue_a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoticed` | If a caller's app is put back unnoticed and her next words go to another desk, that desk lacks her first words. |
+| `put_back_caller_split_call` | Open | `known_issue_a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches` | It is [fixed where quick links join the desks](bugs/put_back_caller_split_call.md). By radio, the second desk still lacks her first words. |
 | `slow_dispatcher_keeps_calls_apart` | Fixed | `a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | [Its file](bugs/slow_dispatcher_keeps_calls_apart.md) has the cause. |
 | `untraced_gaps_after_restores` | Not reproduced | `a_restored_sender_leaves_no_gap_once_all_that_she_sent_has_come` | Two gaps had stayed in one random story on an older build. None did in 2,000 seeded stories of a restored sender. |
 | `expired_or_missing_early_by_two_clocks` | Open | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
 | `text_after_block_is_folded` | Open | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
 | `closed_call_returns_as_open` | Fixed | `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | Gateways keep a closed call's marks until they need the room. |
 | `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
-| `refused_draft_was_sent` | Open | `known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused` | An app that is put back from a copy can call a file refused although it was sent, or send one that was refused. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `refused_draft_was_sent` | Fixed | `a_file_that_an_earlier_life_sent_is_not_called_refused` | The app asks the gateway that has its roster. With that out of reach, [the limit](../docs/limits.md#backups-and-devices) holds, and a refusal says that the file may have gone. |
 | `resubmitted_emergency_unlisted` | Fixed | `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | [Its own file](bugs/resubmitted_emergency_unlisted.md) has the cause. |
 | `evacuees_emergency_unlisted` | Fixed | `an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | [Its own file](bugs/evacuees_emergency_unlisted.md) has the cause. |
 | `stick_copy_raises_stuck_warning` | Fixed where IP reaches the node | `carried_emergency_stays_stuck` | A node with no links can't know that a stick has delivered its copy, and still warns. |
@@ -99,7 +99,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `any_one_disk_is_overstated` | Fixed | `a_photo_gets_a_copy_across_a_slow_link` | [Its own file](bugs/text_copy_behind_video_copy.md) has the cause. |
-| `forgotten_message_expires_in_silence` | Open | `known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks` | Nobody reports the expiry of a message that its sender's restored backup lacks. |
+| `forgotten_message_expires_in_silence` | Fixed | `a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks` | Its gateway keeps a sealed list of her latest 64 unconfirmed messages. |
 | `group_post_has_all_five_promises` | No bug | | Nothing is lost, and the gap in the group says that it may be for either conversation. |
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
 | `texts_refused_over_share` | No bug | | The sender is told, nothing saved is lost, and the share keeps room for others. |
