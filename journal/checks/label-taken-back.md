@@ -17,3 +17,7 @@ It now also allows for a lag at the send, and for steps back until the expiry. T
 ## A link that a lossy spell has stalled
 
 In seed 701013 a link lost 80% of its packets until the calm, and came up 88 s after that. The simulated link holds all its connections behind a packet whose timer has doubled to 107 s. The check of waits now counts a link as sound from 120 s after such a spell.
+
+## A post that one life stopped
+
+Seed 811435 failed as "placed out of send order". One life of a restored app stopped a waiting post, as its reader had left the group, and wrote two texts. A later life sent the post, which was shown below those, with a divider. The checker took the post for their ancestor. It already left out a draft that one life had withheld or let expire, and now does the same for one that was stopped.

@@ -171,7 +171,7 @@ impl Conversation<'_> {
         let is_link = |send: &Entry| {
             send.shown != NEVER
                 && shown.contains_key(&send.digest)
-                && send.withheld.min(send.expired) == NEVER
+                && send.withheld.min(send.expired).min(send.stopped) == NEVER
                 && !send.may_have_gone
         };
         let mut above = BTreeSet::new();
