@@ -17,6 +17,6 @@
 
 **Cost.** Up to three more spares for such mail, and up to 16,384 sightings in a node's memory.
 
-**What is left.** Two of 300 fresh seeds still never showed a message: 301405, which needs its forger, and the whole of 301582, which has [a cause of its own](forgetful_home_ignores_other_part.md).
+**What is left.** Two of 300 fresh seeds still never showed a message: [301405](mail_waits_where_reader_was_seen.md) and [the whole of 301582](forgetful_home_ignores_other_part.md), each with a cause of its own.
 
 The keeper never hears that a spare has been read. Its own copy goes on bouncing off the first part until it expires, and sends a further spare each time.

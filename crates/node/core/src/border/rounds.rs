@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::ways::send_round_again;
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Role};
+use crate::custody::{Entry, Fingerprint, Role, Stage};
 
 const FIRST_WAIT: Duration = Duration::from_secs(300);
 const LONGEST_WAIT: Duration = Duration::from_secs(8 * 3600);
@@ -31,6 +31,18 @@ impl Rounds {
         if entry.role == Role::OwnMessage && cx.routes.graph().plan().region.treaties.is_some() {
             self.due.insert((key, entry.fingerprint), next_time(cx, entry));
             self.next_review.get_or_insert(cx.now + REVIEW_EVERY);
+        }
+    }
+
+    /// For a bundle that is bound for this node, which may stand in for a home that is only in another part. No word may have
+    /// come that a recipient who was last seen here has gone back there.
+    pub fn note_waiting<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        let has_neighbours = cx.routes.graph().plan().region.treaties.is_some();
+        if has_neighbours && entry.is_own() && !cx.routes.has_route(cx.now, entry.to.home) {
+            self.note(cx, key, entry);
+            if entry.course.stage == Stage::Hinted && !cx.directory.is_attended(entry.to) {
+                send_round_again(cx, key, *entry);
+            }
         }
     }
 
