@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Instant, Kind};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark};
 use harbor_sync::{Pace, Peer, Turn};
@@ -305,12 +305,14 @@ fn send_on<D: Disk>(
         }
         (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
             let (rank, had_arrived) = (record.rank(), record.bundle.route.target == ward);
+            let is_text_at_home =
+                record.bundle.envelope.to.home == ward && record.bundle.envelope.kind == Kind::Normal;
             cx.custody.begin_exchange(record.bundle.envelope.sealed.len() as u64);
             let key = cx.take_over(record.bundle, rank);
             cx.custody.end_exchange();
             let Some(key) = key else { return Outcome::NotYet };
-            if had_arrived && rank == Rank::Third {
-                // It has made its journey once, so the operator is not told that it is stuck.
+            if had_arrived && (rank == Rank::Third || is_text_at_home) {
+                // It has made its journey once, so the operator is not told that it is stuck, and a text yields on its way back.
                 cx.custody.index.update(key, |entry| entry.tries = entry.tries.max(1));
             }
             cx.tally.count("sent_for_ward");
