@@ -4,7 +4,7 @@ use harbor_bundle::Class;
 use harbor_region::{LinkId, NodeId};
 use harbor_scenario::{Action, Paths, StartDisk};
 
-use crate::story::{ANN, BOB, FIBER, Story, WIFI};
+use crate::story::{ANN, BOB, FIBER, HOUR_S, Story, WIFI};
 use crate::stranded::play_open;
 
 #[test]
@@ -119,4 +119,31 @@ fn a_home_that_has_forgotten_a_resident_sends_her_mail_to_the_other_part() {
 #[test]
 fn word_from_the_other_part_reaches_a_home_behind_a_border_node_that_never_knew_her() {
     [FIBER, WIFI].into_iter().for_each(|carrier| bob_goes_to_the_other_part(carrier, 6, false));
+}
+
+#[test]
+fn mail_goes_round_to_one_who_has_gone_home_from_the_part_where_she_was_last_seen() {
+    let mut story = Story::of_counties("aab", [0, 1], &[(0, 1, FIBER), (0, 2, WIFI), (2, 1, WIFI)], &[]);
+    story.go(1, BOB, 0);
+    story.send(5, [BOB, ANN], 60);
+    story.sever(0);
+    story.go(100, BOB, 1);
+    story.send_as(Class::Emergency, 200, [ANN, BOB], 60);
+    story.settles_by(210);
+}
+
+/// The life that his app has forgotten had outbid an earlier one, which put its notes in a later era.
+#[test]
+#[should_panic(expected = "unshown")]
+fn known_issue_mail_follows_an_app_abroad_that_is_put_back_to_an_earlier_era() {
+    let mut story = Story::of_counties("aab", [0, 0], &[(0, 1, WIFI), (1, 2, WIFI)], &[]);
+    story.untold = vec![BOB];
+    story.at(10, Action::BackupApp(BOB));
+    story.go(20, BOB, 1);
+    story.at(30, Action::RestoreApp(BOB));
+    story.at(40, Action::Move { resident: BOB, node: None });
+    story.at(50, Action::RestoreApp(BOB));
+    story.go(60, BOB, 2);
+    story.send(200, [ANN, BOB], 60);
+    story.play(6 * HOUR_S, &["unshown=0"]);
 }

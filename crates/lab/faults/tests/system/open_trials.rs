@@ -1,7 +1,5 @@
 //! Trials that still fail. They are saved in `tests/late`, and each has a line in the README.
 
-use harbor_faults::{Harsh, Trial};
-
 use crate::stranded::{pass_of, play_open};
 
 #[test]
@@ -32,14 +30,9 @@ fn known_issue_a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again()
     play_open("700509");
 }
 
-/// It waits behind a mirror's copies of texts that had been delivered.
+/// A slow link serves texts before receipts, even a mirror's copies of texts that have been delivered.
 #[test]
 #[should_panic(expected = "while links led to its recipient")]
 fn known_issue_no_mail_waits_beside_its_links_among_full_stores_and_large_files() {
-    let kinds =
-        "clocks restores callers disks pockets crowds check-ins groups waits full-stores large-files quotas";
-    let kinds = Vec::from_iter(kinds.split(' ').map(|word| word.parse::<Harsh>().unwrap()));
-    for seed in [700_786, 700_898] {
-        Trial::draw(seed).with(&kinds).script().play().unwrap_or_else(|failure| panic!("{failure}"));
-    }
+    ["700786", "700898"].into_iter().for_each(play_open);
 }

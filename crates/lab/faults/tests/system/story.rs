@@ -7,9 +7,9 @@ use harbor_region::{LinkId, NodeId, Region};
 use harbor_scenario::{
     Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, StartDisk, Step,
 };
-use harbor_sim::{Outcome, Tap};
+use harbor_sim::{Devices, Options, Outcome, Tap};
 
-use crate::valley::play_within;
+use crate::valley::play_with;
 
 pub const ANN: ResidentId = ResidentId(0);
 pub const BOB: ResidentId = ResidentId(1);
@@ -29,6 +29,8 @@ pub struct Story {
     pub desks: Vec<ResidentId>,
     pub unattended: Vec<ResidentId>,
     pub takers: Vec<ResidentId>,
+    /// Those whose apps aren't told of their restores.
+    pub untold: Vec<ResidentId>,
     /// Each node's, if there are several.
     pub counties: Vec<String>,
     pub steps: Vec<Step>,
@@ -62,6 +64,7 @@ impl Story {
             desks: Vec::new(),
             unattended: Vec::new(),
             takers: Vec::new(),
+            untold: Vec::new(),
             counties: Vec::new(),
             steps: Vec::new(),
         }
@@ -139,6 +142,7 @@ impl Story {
         scenario.onlookers = self.desks.iter().copied().filter(|desk| !self.takers.contains(desk)).collect();
         (scenario.desks, scenario.unattended) = (self.desks, self.unattended);
         scenario.counties = self.counties;
-        play_within(&scenario, 1, tap, true, limits).0
+        let devices = Devices { untold: self.untold, ..Devices::default() };
+        play_with(&scenario, &Options { seed: 1, devices, ..Options::default() }, tap, true, limits).0
     }
 }

@@ -204,3 +204,23 @@ fn the_check_of_waits_allows_for_a_link_that_a_lossy_spell_has_stalled() {
 fn the_checker_asks_for_no_label_that_no_clock_could_give() {
     ["710502", "700675", "800728"].into_iter().for_each(play_open);
 }
+
+#[test]
+fn mail_leaves_the_part_of_a_county_where_its_reader_was_last_seen() {
+    play_open("301405");
+}
+
+#[test]
+fn mail_follows_an_app_abroad_whose_forgotten_life_had_a_faster_clock() {
+    play_open("811056");
+}
+
+#[test]
+fn a_post_that_one_life_stopped_and_another_sent_is_no_ancestor_of_the_first_lifes_texts() {
+    play_open("811435");
+}
+
+#[test]
+fn no_text_expires_behind_a_mirrors_copies_of_what_has_been_delivered() {
+    play_open("700789");
+}

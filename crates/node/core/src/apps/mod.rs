@@ -201,6 +201,9 @@ impl Apps {
     /// Runs the timers, and hands out mail. Call it after each turn of routing.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.driven_at = cx.now;
+        for (app, stamp_ms) in std::mem::take(&mut cx.changes.outranked) {
+            self.tell(app, ToApp::WordOfNote { at: cx.me, stamp_ms });
+        }
         self.review_requests(cx);
         self.recall_postponed(cx);
         self.review_trains(cx);

@@ -12,7 +12,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
 
 use super::repair::{self, Repair};
-use crate::apps::Apps;
+use crate::apps::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Course, Custody, Entry, Place, Role, Second, Sender, Stage};
 use crate::post::Letter;
@@ -55,6 +55,8 @@ pub struct Changes {
     pub brought: Vec<(NodeId, Key)>,
     /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
+    /// Attached visitors whose keepers abroad have later notes of them than the ones with these stamps.
+    pub outranked: Vec<(AppId, u64)>,
     /// What other gateways say of calls, each with the node that it was for and its age.
     pub desk_notes: Vec<(NodeId, Duration, bytes::Bytes)>,
     /// The same on their way out, for gateways that only a neighbour may reach.

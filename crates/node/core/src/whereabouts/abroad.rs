@@ -201,7 +201,8 @@ impl Whereabouts {
         Some(())
     }
 
-    /// Nothing vouches for a reply. At worst it sends an absent visitor's mail back to her keeper, who sends it here again.
+    /// Nothing vouches for a reply. At worst it sends an absent visitor's mail back to her keeper, who sends it here again,
+    /// or has an attached one sign her note once more.
     fn take_reply<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -216,12 +217,18 @@ impl Whereabouts {
             }
         }
         for (id, stamp_ms) in gone.into_iter().map(|(id, stamp_ms)| (Sender(id), stamp_ms)) {
-            let absent = cx.directory.get(id).filter(|known| known.home == home && known.app.is_none());
-            let note = absent.and_then(|known| known.note.as_ref());
-            if note.is_some_and(|note| (note.at, note.stamp_ms) == (cx.me, stamp_ms)) {
-                let note = Some(Note { at: home, stamp_ms, signed: None });
-                cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = note);
-                cx.changes.note_arrival(id.mailbox(home));
+            let is_here = |note: &Note| (note.at, note.stamp_ms) == (cx.me, stamp_ms);
+            let visitor =
+                cx.directory.get(id).filter(|it| it.home == home && it.note.as_ref().is_some_and(is_here));
+            match visitor.map(|it| it.app) {
+                // Her app has been put back, or another device has her identity.
+                Some(Some(app)) => cx.changes.outranked.push((app, stamp_ms)),
+                Some(None) => {
+                    let note = Some(Note { at: home, stamp_ms, signed: None });
+                    cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = note);
+                    cx.changes.note_arrival(id.mailbox(home));
+                }
+                None => {}
             }
         }
         Some(())

@@ -112,6 +112,14 @@ impl<S: Storage> Client<S> {
         stamp_ms: u64,
     ) -> Result<(), Error> {
         let own_ms = self.own_stamp_ms();
+        // A forgotten life may have had a faster clock. No clock's stamp is in the upper half of an era, and staying in
+        // ours takes nothing from a device that has taken over.
+        if stamp_ms == own_ms && self.link.is_attached() && own_ms % ERA_MS <= ERA_MS / 2 {
+            let wall_ms = (self.wall(now).as_micros() / 1000).min(ERA_MS / 2);
+            let raised_ms = own_ms - own_ms % ERA_MS + ERA_MS / 2 + ERA_MS / 8 + wall_ms / 2;
+            self.link.rivalry.outbid_ms = Some(raised_ms & !TAKES_OVER);
+            self.handle_link_opened();
+        }
         let is_likely = Whereabouts::era_of(stamp_ms) <= Whereabouts::era_of(own_ms) + MOST_ERAS_BY_WORD;
         if is_likely && stamp_ms != own_ms { self.meet_rival(now, at, stamp_ms, false) } else { Ok(()) }
     }
