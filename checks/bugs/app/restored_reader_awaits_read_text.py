@@ -40,7 +40,9 @@ assert send("ana", "ben", "Are you back?", "delivered", 60)
 
 
 def shown():
-    return {name: [it["text"] or it["state"] for it in lines("new", "list", name)] for name in ("ana", "street")}
+    return {
+        name: [it["text"] or it["state"] for it in lines("new", "list", name)] for name in ("ana", "street")
+    }
 
 
 finish(until(lambda: "pending" not in str(shown()), 30), "no pending gap", f"Ben's lines are {shown()}")

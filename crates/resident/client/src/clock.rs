@@ -174,6 +174,11 @@ impl Clock {
         self.wall + (now - self.now)
     }
 
+    /// What the device's own steady clock reads.
+    pub fn devices_steady(&self, now: Instant) -> Instant {
+        self.last_reading + (now - self.now)
+    }
+
     /// What the last gateway's wall clock reads by now, or less.
     pub fn gateways_wall(&self, now: Instant) -> Option<Instant> {
         self.witness.map(|(said, then)| said.unix + (now - then.steady))

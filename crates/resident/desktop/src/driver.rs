@@ -170,9 +170,18 @@ fn open_engine(folder: &Folder, errand: Errand, now: Now) -> Result<Engine, Prob
     if errand != Errand::ShowCalls {
         engine.hide_calls();
     }
+    if let Some(boot) = boot() {
+        engine.set_boot(boot);
+    }
     // An app on a full disk must still open.
     let _ = crate::copies::begin_run(folder, &mut engine, now);
     Ok(engine)
+}
+
+/// The end of the random id that Linux gives each boot.
+fn boot() -> Option<u64> {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u64::from_str_radix(id.trim().rsplit('-').next()?, 16).ok()
 }
 
 fn now() -> Now {

@@ -24,8 +24,11 @@ fn news(client: &Client, now: Instant) -> Vec<(AlertStanding, String)> {
 
 /// An app on a device whose wall clock reads this, and which has not attached.
 fn device(secret: u8, storage: MemoryStorage, wall: Instant) -> (Client, Instant) {
-    let (identity, reading) =
-        (|secret| Identity::new([secret; 32], NodeId(0)), Now { wall, steady: Instant::ZERO });
+    device_at(secret, storage, Now { wall, steady: Instant::ZERO })
+}
+
+fn device_at(secret: u8, storage: MemoryStorage, reading: Now) -> (Client, Instant) {
+    let identity = |secret| Identity::new([secret; 32], NodeId(0));
     let mut client =
         Client::open_on_device(identity(secret), storage, [secret; 32], reading).expect("it opens");
     let alerters = vec![Alerter { name: "desk".into(), key: identity(DESK).card().key.0 }];
@@ -223,6 +226,26 @@ fn a_lag_that_the_last_gateway_saw_is_made_good_although_the_clock_has_been_put_
     assert_eq!(date_after_correction([5 * HOUR; 2]), START + DAY);
 }
 
+#[test]
+fn an_alert_with_an_impossible_date_is_as_old_as_its_device_has_counted_unless_that_has_been_booted() {
+    for (boot, age) in [(1, DAY), (2, Duration::ZERO)] {
+        let (mut desk, now) = device(DESK, Default::default(), START);
+        attach(&mut desk, now, 0, START);
+        let reset = Instant::ZERO + DAY;
+        let (mut desk, now) = device(DESK, desk.into_parts().1, reset);
+        desk.set_boot(1);
+        desk.issue_alert(now, None, warning("Leave")).unwrap();
+        desk.drive(now).unwrap();
+        let reading = Now { wall: START + 2 * DAY, steady: Instant::ZERO + DAY };
+        let (mut desk, now) = device_at(DESK, desk.into_parts().1, reading);
+        desk.set_boot(boot);
+        let (_, offers) = attach(&mut desk, now, 0, reading.wall);
+        let issued = Instant::ZERO + Duration::from_secs(offers[0].0.issued_s.into());
+        assert_eq!([reading.wall - issued, offers[0].1], [age; 2]);
+    }
+}
+
+/// On a phone, or after a boot.
 #[test]
 #[should_panic = "it sounds as new"]
 fn known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed() {

@@ -14,6 +14,11 @@ const LISTED_S: u64 = 86_400;
 const REPEAT_S: u64 = 60;
 
 impl Engine {
+    /// Call it after opening, if the steady clock counts from the device's boot, with a number that no other boot has.
+    pub fn set_boot(&mut self, boot: u64) {
+        self.client.iter_mut().for_each(|client| client.set_boot(boot));
+    }
+
     pub(super) fn issue_alert(&mut self, draft: AlertDraft) -> Result<Option<Alert>, Problem> {
         let (now, (client, _)) = (self.now, self.resident()?);
         let is_meant = |it: &KnownAlert| {

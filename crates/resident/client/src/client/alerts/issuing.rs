@@ -101,10 +101,33 @@ impl<S: Storage> Client<S> {
         };
         let signed = self.sign_alert(date, start_s, follows, warning, extras)?;
         let moved_s = signed.issued_s - unix_s(date);
-        self.keep_alert(now, signed.clone(), Note { term, moved_s, ..Note::own(now) });
+        self.keep_alert(
+            now,
+            signed.clone(),
+            Note { term, moved_s, issued_in: self.time_in_boot(now), ..Note::own(now) },
+        );
         self.put_alerts();
         self.tell_node(ToNode::Bulletin(self.offer_of(now, &signed, Duration::ZERO)));
         Ok(signed)
+    }
+
+    /// Call it at a start, if the device's steady clock counts from its boot, with a number that no other boot has.
+    pub fn set_boot(&mut self, boot: u64) {
+        self.alerts.boot = Some(boot);
+    }
+
+    fn time_in_boot(&self, now: Instant) -> Option<(u64, Instant)> {
+        Some((self.alerts.boot?, self.clock.as_ref()?.devices_steady(now)))
+    }
+
+    /// The latest that a waiting alert can have been issued, once the app is known to have `missed` some time. That may
+    /// have been before it, unless the device has not been booted since.
+    fn latest_issue(&self, now: Instant, note: &Note, missed: Duration) -> Instant {
+        let age = match (self.time_in_boot(now), note.issued_in) {
+            (Some((boot, steady)), Some((its_boot, then))) if boot == its_boot => steady - then,
+            _ => Duration::ZERO,
+        };
+        (note.heard + missed).min(Instant::ZERO + (now - Instant::ZERO).saturating_sub(age))
     }
 
     /// A whole age overrules the readers' clocks, so no clock here may say that it is later. A CAP file has a fixed end,
@@ -216,9 +239,8 @@ impl<S: Storage> Client<S> {
         (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
         let unsaved = self.alerts.ledger.iter().filter(|(it, note)| note.is_unsaved && !self.is_replaced(it));
         for (signed, note) in Vec::from_iter(unsaved.cloned()) {
-            // It may have been issued after that time.
-            let heard = note.heard + missed;
-            let date = self.mended_date(now, &signed, &note, missed, last);
+            let heard = self.latest_issue(now, &note, missed);
+            let date = self.mended_date(now, &signed, &note, heard, last);
             let shift_s = unix_s(date).saturating_sub(signed.issued_s);
             self.edit_alert(signed.id, |note| note.heard = heard);
             if let Some(term) = note.term {
@@ -242,14 +264,13 @@ impl<S: Storage> Client<S> {
         now: Instant,
         signed: &Signed,
         note: &Note,
-        missed: Duration,
+        heard: Instant,
         last: &Readings,
     ) -> Instant {
         let issued = unix(signed.issued_s.saturating_sub(note.moved_s));
         let lag = self.lag_behind_gateway(now);
         let by_lag = if issued <= self.wall(now) + TOLERANCE { issued + lag } else { issued };
-        let by_age = Instant::ZERO
-            + (self.alert_date(now) - Instant::ZERO).saturating_sub(now - (note.heard + missed));
+        let by_age = Instant::ZERO + (self.alert_date(now) - Instant::ZERO).saturating_sub(now - heard);
         // Times that had passed when it was issued, unless this gateway shows their clocks to be fast.
         let is_possible = |time: &Instant| *time <= by_age + TOLERANCE;
         let by_last = (note.heard >= last.steady)

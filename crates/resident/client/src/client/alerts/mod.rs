@@ -40,6 +40,8 @@ pub struct Alerts {
     gateway_clock: Option<(Instant, Instant)>,
     /// The same for the latest clock among that gateway's neighbours, if it is ahead.
     neighbours_clock: Option<(Instant, Instant)>,
+    /// Tells this boot of the device from others, if its steady clock goes on from one run to the next.
+    boot: Option<u64>,
     unwritten: Unwritten,
 }
 
@@ -64,6 +66,9 @@ struct Note {
     /// What was read is that it ended this resident's warning, and not what it says to others.
     #[serde(skip)]
     is_read_as_end: bool,
+    /// It is this app's own. The boot in which it was issued, and what the device's steady clock then read.
+    #[serde(skip)]
+    issued_in: Option<(u64, Instant)>,
 }
 
 impl Note {

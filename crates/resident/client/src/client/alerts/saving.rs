@@ -50,6 +50,8 @@ impl Alerts {
                     records.get::<(Start, _)>(Table::Alert, row).map(|it| it.1).unwrap_or_default();
                 note.is_read_as_end =
                     records.get::<(Start, Hearing, bool)>(Table::Alert, row).is_ok_and(|it| it.2);
+                note.issued_in =
+                    records.get::<(Start, Hearing, bool, _)>(Table::Alert, row).ok().and_then(|it| it.3);
             }
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
@@ -80,6 +82,7 @@ impl<S: Storage> Client<S> {
                         moved_s,
                         hearing,
                         note.is_read_as_end,
+                        note.issued_in,
                     );
                     self.records.put(Table::Alert, row(id), &record)
                 }
