@@ -67,8 +67,7 @@ We first took that argument to cover every case in the table. [Another model tra
 The last column is also 0 in 20,000 trials. The first column grew because she now adds someone whom she had denied, and may not say so on a blocked member's word. Their lists are the same, and one post clears the mark. That is all four that are left.
 A closed app gives no receipt either, and a full list is 1.5 kB. So it waits six hours unless IP reaches that member, and follows only probes, which a lone change doesn't cause. Sending it with every probe is the cost that probes exist to avoid.
 
-In the bug round, 16 of those 3,000 trials still differed. Four are the stale mark above. In eight, someone blocked doesn't learn that she doesn't list him. In four he lacks a newcomer who lists him, which the proof doesn't cover: the newcomer could show him her addition, if that were signed.
-That would put 64 bytes on each entry, and make a member's changes provable to outsiders. It was not built, and the bug is open.
+[Twelve of those trials still differ](bugs/lists_differ_during_block.md), now that the stale mark is mended.
 
 A changed app can still tell only her of a change, and see whether it comes back after her next post. That follows from taking his word at all. It tells him less than a receipt does, which any new key can get from her.
 

@@ -10,4 +10,7 @@
 
 **Not built.** A removal could undo every addition that crossed it. That would also drop the mother, in the cut in which such changes cross. It would not hold either: an entry's author is only a claim once it is passed on, so each entry would need a signature. And Ben could add Dee a minute before his removal, with the same end.
 
+A narrower rule was reckoned too: nobody may bring back the person who added her. Dee would add a third key, which adds Ben, or Ben would come as a new key. And whoever made a group and left it by mistake could never return.
+Whatever rule lets his mother in lets in a key that he holds, so no rule on these words keeps him out.
+
 **Test.** `known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile`.

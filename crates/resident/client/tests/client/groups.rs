@@ -593,8 +593,16 @@ fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
     }
 }
 
+/// She had denied a newcomer, and then heard of the addition only from someone whom she has blocked.
 #[test]
-#[should_panic(expected = "seed 282")]
+fn no_member_stays_marked_as_unaware_because_she_has_blocked_another() {
+    for seed in [282, 890, 2088, 2291] {
+        assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "seed 458")]
 fn known_issue_lists_agree_during_a_block_with_no_further_post() {
     for seed in 0..3000 {
         assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");

@@ -154,6 +154,7 @@ impl Replica {
 
         let (ours, list) = (self.list.digest(), &self.list);
         let peer = self.peers.entry(from).or_default();
+        let is_newly_denied = !peer.is_unaware;
         if peer.heard.is_none_or(|(latest, _)| latest < pos) {
             (peer.heard, peer.is_unaware) = (Some((pos, digest)), matches!(word, Word::Unlisted(_)));
         }
@@ -166,6 +167,10 @@ impl Replica {
         let are_members = list.has(&me) && list.has(&from);
         match &word {
             Word::Absent(turn) => peer.owed.list |= are_members && *turn < list.turn_of(&from),
+            // They may yet learn of us from someone whom they have blocked, and then say nothing until we do.
+            Word::Unlisted(_) if are_members && is_newly_denied => {
+                _ = peer.list_due.get_or_insert(now + PATIENCE)
+            }
             Word::Unlisted(_) => {}
             Word::Query => peer.owed.reply = true,
             Word::Probe | Word::Warning | Word::Pull { .. } if !are_members => peer.owed.reply = true,
