@@ -1,15 +1,21 @@
-# An app steps back for a life of its own that it has forgotten
+# An app stepped back for a life of its own that it had forgotten
 
-**Open.** Found by fault seed 2006 with `--with restores`.
+**Found by** fault seed 2006 with `--with restores`. It is fixed on a laptop, and open in a browser.
 
-**How it shows.** An app takes its identity over, and is then put back unnoticed to before that. It attaches at a node that has not heard of the take-over, and the note comes a moment later. The app says that its identity is in use on
-another device, and gets no mail until its resident writes or takes the identity back. In the trial nobody does, so a receipt never comes. Nothing is lost.
+**How it showed.** An app took its identity over, and was then put back unnoticed to before that. It attached at a node that had not heard of the take-over, and the note came a moment later. The app said that its identity was in use on
+another device, and got no mail until its resident wrote or took the identity back. Nothing was lost.
 
 **Cause.** A signed note of a higher era that comes after attaching is just what a second device's restore looks like.
 
-**Not tried.** The app could test such a note, as it does one that comes by radio, if it is dated before its own. That brings back a part of [slow_second_device_steps_back](slow_second_device_steps_back.md): a lost phone would
-outbid a spare whose clock is slow, and keep the identity if the spare had been closed meanwhile.
+**Fix.** The two differ in which machine signed the note. A laptop's app keys the secret behind its signature's nonce with its machine's id and its folder's path. It signs a rival note again, and if that gives the same bytes it outbids it once, as it does a note that comes by radio. A clone of the machine that is in use outbids it again, and the first then steps back.
 
-**Test.** `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten`, in the client's `devices.rs`.
+| where the mark goes | why not, or why |
+| --- | --- |
+| Four more bytes in each note | It changes the notes on every node's disk |
+| The low bits of the stamp | Eight bits cost half a second of order, and one second device in 256 would pass for this one |
+| The signature's nonce | Built. No byte or format changes, and only the key's holder can see it |
 
-**It has a cure, which was not built.** A second reader, which is a model, saw that the two stories differ in which machine signed the note. A note could carry 4 bytes of a keyed hash of the machine's id and the folder's path, and an app would outbid one with its own mark. A browser has no such id.
+**Tests.** `an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` and the two after it, in the client's `devices.rs`.
+
+**Left.** A page has nothing that tells its device from another of the same make and outlasts a rollback of its storage. So the same note reaches the same records in both stories. To test every such note would bring back [slow_second_device_steps_back](slow_second_device_steps_back.md), in which a lost phone keeps the identity.
+The test is `known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten`.

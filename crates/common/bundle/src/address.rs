@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use ed25519_dalek::{Sha512, Signer, SigningKey, VerifyingKey};
 use harbor_region::{CountyCode, Desk, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +100,16 @@ impl Whereabouts {
     pub fn sign(key: &SigningKey, home: NodeId, at: NodeId, stamp_ms: u64) -> Self {
         let signature = Signature::sign(key, &Self::statement(home, at, stamp_ms));
         Self { key: ResidentKey::of(key), home, at, stamp_ms, signature }
+    }
+
+    /// The same note, with a signature that only this key's holder can tell to be this machine's, by making it again.
+    /// Ed25519 takes its nonce from a secret and the statement. Here that secret is keyed by the usual one, so it stays as secret.
+    pub fn signed_on(self, key: &SigningKey, machine: &[u8]) -> Self {
+        let mut expanded = ExpandedSecretKey::from(key.as_bytes());
+        expanded.hash_prefix = blake3::keyed_hash(&expanded.hash_prefix, machine).into();
+        let statement = Self::statement(self.home, self.at, self.stamp_ms);
+        let signature = raw_sign::<Sha512>(&expanded, &statement, &key.verifying_key());
+        Self { signature: Signature([*signature.r_bytes(), *signature.s_bytes()]), ..self }
     }
 
     pub fn is_authentic(&self) -> bool {

@@ -22,6 +22,7 @@ const RENUMBERING: [u32; 3] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), Problem> {
     let database = folder.database().map_err(Problem::storage)?;
     let folder = database.parent().expect("it is in the folder");
+    engine.set_machine(machine_of(folder));
     let mut marks = marks_in(folder).map_err(Problem::storage)?;
     let (marked, mark) = match marks.pop() {
         Some(latest) => latest,
@@ -34,6 +35,12 @@ pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), P
     engine.begin_run(now, &Run { number, file }, is_copy)?;
     harbor_lasting::rename(&mark, &folder.join(format!("{PREFIX}{number}"))).map_err(Problem::storage)?;
     marks.into_iter().try_for_each(|(_, older)| fs::remove_file(older)).map_err(Problem::storage)
+}
+
+/// It is the same after the whole disk has been put back, which nothing here can notice.
+fn machine_of(folder: &Path) -> Option<Vec<u8>> {
+    let id = fs::read("/etc/machine-id").ok().filter(|id| !id.trim_ascii().is_empty())?;
+    Some([&id, folder.canonicalize().ok()?.as_os_str().as_encoded_bytes()].concat())
 }
 
 /// In the order of their runs.

@@ -32,6 +32,7 @@ pub struct Rivalry {
     outbid_ms: Option<u64>,
     /// Where the note that it beats was signed.
     outbid_node: Option<NodeId>,
+    machine: Option<Box<[u8]>>,
 }
 
 impl Rivalry {
@@ -75,6 +76,16 @@ impl<S: Storage> Client<S> {
         self.events.push(Event::Displaced);
     }
 
+    /// Gives a name for the place where this copy runs, which no other copy has and which outlasts putting it back.
+    /// Nobody else learns it. Without one, the app may step back for a life of its own that it has forgotten.
+    pub fn set_machine(&mut self, machine: Option<&[u8]>) {
+        self.link.rivalry.machine = machine.map(Box::from);
+    }
+
+    pub(super) fn signed_here(&self, note: &Whereabouts) -> Option<Whereabouts> {
+        Some(note.signed_on(&self.identity.signing, self.link.rivalry.machine.as_ref()?))
+    }
+
     fn own_stamp_ms(&self) -> u64 {
         self.profile.note.as_ref().map_or(0, |note| note.stamp_ms)
     }
@@ -99,7 +110,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn handle_note(&mut self, now: Instant, note: &Whereabouts) -> Result<(), Error> {
         let is_another = note.key == self.card().key && self.profile.note.as_deref() != Some(note);
         if is_another && note.is_authentic() {
-            self.meet_rival(now, note.at, note.stamp_ms, true)
+            // One that was made here is of a life that we have forgotten, or else of a clone of this machine.
+            let is_from_here = self.signed_here(note).as_ref() == Some(note);
+            self.meet_rival(now, note.at, note.stamp_ms, !is_from_here)
         } else {
             Ok(())
         }
@@ -124,7 +137,7 @@ impl<S: Storage> Client<S> {
         if is_likely && stamp_ms != own_ms { self.meet_rival(now, at, stamp_ms, false) } else { Ok(()) }
     }
 
-    /// Another copy of the app may have signed a note with this stamp.
+    /// Another copy of the app may have signed a note with this stamp. `is_signed` if one has, on another machine.
     fn meet_rival(&mut self, now: Instant, at: NodeId, their_ms: u64, is_signed: bool) -> Result<(), Error> {
         let (own_ms, is_attached) = (self.own_stamp_ms(), self.link.is_attached());
         let (own_era, their_era) = (Whereabouts::era_of(own_ms), Whereabouts::era_of(their_ms));

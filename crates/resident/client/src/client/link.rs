@@ -183,7 +183,7 @@ impl<S: Storage> Client<S> {
         }
         if let Some(stamp_ms) = self.stamp_for_new_note(now, challenge.node != last) {
             let note = Whereabouts::sign(&self.identity.signing, signed_home, challenge.node, stamp_ms);
-            self.profile.note = Some(Box::new(note));
+            self.profile.note = Some(Box::new(self.signed_here(&note).unwrap_or(note)));
             self.profile.note_is_doubtful = false;
             let left = [self.link.rivalry.take_outbid_node(), Some(last)];
             self.profile.previous = left.into_iter().flatten().find(|&node| node != challenge.node);

@@ -175,15 +175,17 @@ fn where_a_wrong_clock_hides_which_restore_was_later_exactly_one_steps_back() {
     assert_eq!(restored_twice(86_400, true).iter().filter(|&&is_displaced| is_displaced).count(), 1);
 }
 
-fn after_a_forgotten_lifes_note() -> World {
+/// Each of the two lives runs on its machine.
+fn after_a_forgotten_lifes_note(machines: [Option<&'static [u8]>; 2]) -> World {
     let mut world = World::on_devices(0);
+    world.machine = machines[0];
     let copy = world.backup(A);
     world.wait(secs(100));
     world.at[A] = Some(NodeId(7));
     world.restore(A, copy.clone(), true);
     let forgotten = note(&world);
     world.wait(secs(100));
-    world.at[A] = Some(NodeId(8));
+    (world.at[A], world.machine) = (Some(NodeId(8)), machines[1]);
     world.restore(A, copy, false);
     supersede(&mut world, forgotten, true);
     world
@@ -191,7 +193,7 @@ fn after_a_forgotten_lifes_note() -> World {
 
 #[test]
 fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_mail() {
-    let mut world = after_a_forgotten_lifes_note();
+    let mut world = after_a_forgotten_lifes_note([None; 2]);
     assert!(world.history(A).contains(&Event::Displaced));
     let id = world.send(B, A, "meanwhile");
     world.send(A, B, "here");
@@ -201,7 +203,41 @@ fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_
 }
 
 #[test]
+fn an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
+    let mut world = after_a_forgotten_lifes_note([Some(b"laptop"); 2]);
+    assert!(!world.apps[A].is_displaced(), "the only device has stepped back");
+    assert!(note(&world).is_authentic() && world.history(A).contains(&Event::Returned));
+    let id = world.send(B, A, "meanwhile");
+    world.calm(2);
+    assert!(world.is_delivered(B, id));
+}
+
+#[test]
+fn it_steps_back_for_the_same_note_from_another_machine() {
+    for other in [Some(&b"spare"[..]), None] {
+        assert!(after_a_forgotten_lifes_note([other, Some(b"laptop")]).apps[A].is_displaced());
+    }
+}
+
+#[test]
+fn of_two_clones_of_a_machine_that_are_both_in_use_the_earlier_steps_back() {
+    let mut worlds = [(); 2].map(|()| World::on_devices(0));
+    for (world, node) in worlds.iter_mut().zip([8, 7]) {
+        (world.machine, world.at[A]) = (Some(&b"laptop"[..]), Some(NodeId(node)));
+        world.wait(secs(200 - u64::from(node)));
+        world.restore(A, world.backup(A), node == 7);
+    }
+    let [first, second] = &mut worlds;
+    contend(first, second, true);
+    assert_eq!(worlds.map(|world| world.apps[A].is_displaced()), [true, false]);
+}
+
+/// A browser has no name for its machine.
+#[test]
 #[should_panic(expected = "the only device has stepped back")]
-fn known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
-    assert!(!after_a_forgotten_lifes_note().apps[A].is_displaced(), "the only device has stepped back");
+fn known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
+    assert!(
+        !after_a_forgotten_lifes_note([None; 2]).apps[A].is_displaced(),
+        "the only device has stepped back"
+    );
 }

@@ -89,6 +89,8 @@ pub struct World {
     /// The node refuses every new message with this.
     pub refusal: Option<Refusal>,
     pub saves: bool,
+    /// What apps are told of the place where they start.
+    pub machine: Option<&'static [u8]>,
     /// What each app has left with the node.
     pub deposits: BTreeMap<usize, Vec<Bytes>>,
     /// Apps get it whenever they start. The node names its first desk as the nearest.
@@ -159,6 +161,7 @@ impl World {
             refuses_bulk: false,
             refusal: None,
             saves: true,
+            machine: None,
             deposits: BTreeMap::new(),
             plan: None,
             desks: Default::default(),
@@ -217,6 +220,7 @@ impl World {
 
     pub fn restore(&mut self, who: usize, phone: Phone, is_told: bool) {
         self.apps[who] = self.boot(who, phone);
+        self.apps[who].set_machine(self.machine);
         if let Some(plan) = self.plan.clone() {
             let now = self.time(who);
             self.apps[who].set_plan(now, plan).expect("memory doesn't fail");

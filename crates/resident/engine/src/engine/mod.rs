@@ -92,6 +92,7 @@ pub struct Engine {
     next_tick: Instant,
     status: Status,
     book: Book,
+    machine: Option<Vec<u8>>,
 }
 
 impl Engine {
@@ -120,6 +121,7 @@ impl Engine {
             shows_calls: true,
             attended_revision: 0,
             handover: None,
+            machine: None,
             reading: now,
             now: now.wall,
             next_tick: now.steady,

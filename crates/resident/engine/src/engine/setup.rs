@@ -27,6 +27,7 @@ impl Engine {
             identity.is_walk_up = is_walk_up;
             let mut client =
                 Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
+            client.set_machine(self.machine.as_deref());
             self.now = client.read_clocks(self.reading);
             if is_restored {
                 match moved {
@@ -41,6 +42,12 @@ impl Engine {
         self.adopt_plan()?;
         self.failure = None;
         Ok(())
+    }
+
+    /// As [`Client::set_machine`]. Call it before the engine has a link.
+    pub fn set_machine(&mut self, machine: Option<Vec<u8>>) {
+        self.client.iter_mut().for_each(|client| client.set_machine(machine.as_deref()));
+        self.machine = machine;
     }
 
     pub fn last_run(&self) -> Result<Option<Run>, Problem> {
