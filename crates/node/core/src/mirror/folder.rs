@@ -29,10 +29,10 @@ pub struct SecondFolder<D> {
 }
 
 impl<D: Disk> SecondFolder<D> {
-    /// `quota_bytes` is the node's, and its files take at most as much again. Each letter says it anew.
+    /// `quota_bytes` is the node's, and its files take at most half as much more. Each letter says it anew.
     pub fn open(disk: D, quota_bytes: u64, seed: u64) -> Result<Self, Error> {
         let (mut copies, mut peer) = (Copies::default(), rows::peer(seed, Pace::LINK));
-        let config = Config { quota_bytes, seed };
+        let config = Config { quota_bytes: own_quota_bytes(quota_bytes), seed };
         let mut readings = Readings::default();
         let mut store = Store::open(disk, config, |key, record| {
             _ = readings.replay(key, record) || copies.replay(key, record)
@@ -45,6 +45,7 @@ impl<D: Disk> SecondFolder<D> {
     /// `now` counts from the opening.
     pub fn handle_letter(&mut self, now: Instant, letter: &[u8]) {
         let Ok((quota_bytes, letter)) = postcard::from_bytes(letter) else { return };
+        let quota_bytes = own_quota_bytes(quota_bytes);
         self.store.set_quota(quota_bytes);
         let mut shelf = Shelf { store: &mut self.store, bundles: None, uptime: self.clock.uptime(now) };
         // What is less urgent can give way to it.
@@ -88,6 +89,11 @@ impl<D: Disk> SecondFolder<D> {
     pub fn store_mut(&mut self) -> &mut Store<D> {
         &mut self.store
     }
+}
+
+/// The copy of a short text is larger than its record by over a third, and a full store must fit.
+fn own_quota_bytes(nodes_bytes: u64) -> u64 {
+    nodes_bytes.saturating_add(nodes_bytes / 2)
 }
 
 /// How much must go, besides what compaction is about to free.

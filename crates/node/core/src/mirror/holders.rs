@@ -82,6 +82,8 @@ pub struct Holder {
     pub given: BTreeMap<Original, u32>,
     /// Those of them that were given as third copies.
     thirds: BTreeSet<Original>,
+    /// Those that it has yet to acknowledge, and may have from before. Only a refusal of their own takes them back.
+    pub maybe_there: BTreeSet<Original>,
     /// The messages that were taken back, until it has heard that.
     pub unheard: BTreeSet<Original>,
     /// The rows of emergencies. Some may have been acknowledged.
@@ -111,6 +113,7 @@ impl Holder {
             peer,
             given,
             thirds: BTreeSet::new(),
+            maybe_there: BTreeSet::new(),
             unheard: BTreeSet::new(),
             urgent: VecDeque::new(),
             bytes,
@@ -186,6 +189,7 @@ impl Holder {
         let is_whole = self.is_given(item) && !self.owes_item(item);
         if is_whole {
             self.unfinished.remove(&item);
+            Original::of(item).inspect(|original| _ = self.maybe_there.remove(original));
         }
         is_whole
     }
@@ -195,6 +199,7 @@ impl Holder {
         let item = original.item(bytes);
         self.bytes[self.rank(original) as usize] -= u64::from(bytes);
         self.thirds.remove(&original);
+        self.maybe_there.remove(&original);
         self.unheard.extend(matches!(original, Original::Message(_)).then_some(original));
         self.unfinished.remove(&item);
         if item.is_file() {
@@ -217,12 +222,17 @@ impl Holder {
         };
         let (rank, need) = (self.rank(original), original.need(cx.custody, bytes));
         self.take_back(original);
+        // After a start or an absence it is given all again, and needs no room for what it has.
+        if self.refused.iter().all(|&(_, until)| until == Instant::ZERO) {
+            self.maybe_there = self.given.keys().copied().filter(|&it| self.owes(it)).collect();
+        }
         let (least_refused, until) = &mut self.refused[rank as usize];
         if *until <= cx.now || need < *least_refused {
             // Each smaller one has its try, but doesn't put off the next of those that were refused before.
             (*least_refused, *until) = (need, if *until <= cx.now { cx.now + SHUNNING } else { *until });
             let is_next = |(&it, &bytes): (&Original, &u32)| {
-                (it.need(cx.custody, bytes) >= need && self.rank(it) == rank && self.owes(it)).then_some(it)
+                let is_new = self.owes(it) && !self.maybe_there.contains(&it);
+                (it.need(cx.custody, bytes) >= need && self.rank(it) == rank && is_new).then_some(it)
             };
             Vec::from_iter(self.given.iter().filter_map(is_next))
                 .into_iter()

@@ -391,11 +391,21 @@ impl Mirroring {
                         && (node != cx.me || holder.is_given(item))
                     {
                         holder.give(original, original.rank(cx.custody), bytes, Turn::Late);
+                        holder.maybe_there.insert(original);
                     } else {
                         has.push((item, holder.returns.progress(item)));
                     }
                 }
-                (_, Some(row)) => {
+                (item, Some(row)) => {
+                    // So may a text's, where the holder would be given no new one.
+                    if let Some(original) =
+                        Original::of(item).filter(|_| !item.is_file() && !holder.is_given(item))
+                        && let Some(bytes) = original.bytes(cx.custody, apps)
+                        && !holder.has_room(cx, node, original, bytes)
+                    {
+                        holder.give(original, original.rank(cx.custody), bytes, Turn::Usual);
+                        holder.maybe_there.insert(original);
+                    }
                     is_stored &= holder.returns.take(cx, apps, name, row);
                     is_stored &= !cx.custody.store_stats().failing;
                     mark = cx.custody.store_mut().mark();

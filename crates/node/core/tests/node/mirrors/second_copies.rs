@@ -164,6 +164,53 @@ fn the_second_folder_goes_by_the_nodes_present_quota() {
     assert!(is_shown(&mut rig, bob, 0, &video));
 }
 
+/// Leaves the shortest texts at node 0 until it refuses them. Returns their recipients.
+fn fill_with_short_texts(rig: &mut Rig) -> Vec<usize> {
+    let mut recipients = Vec::new();
+    while !rig.status(0).store.refuses_texts {
+        let (ann, bob) = neighbours(rig);
+        for _ in 0..100 {
+            let text = rig.seal(ann, bob, Kind::Normal, 20);
+            rig.submit(ann, &text, None, false);
+        }
+        rig.run_s(1);
+        rig.detach(ann);
+        recipients.push(bob);
+    }
+    recipients
+}
+
+#[test]
+fn a_second_folder_holds_a_whole_store_of_the_shortest_texts() {
+    let mut rig = Rig::line(&[1]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 1 << 20, 1).unwrap();
+    fill_with_short_texts(&mut rig);
+    run_with(&mut rig, &mut folder, 20);
+    let held = rig.held(0);
+    rig.wipe(0);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 1 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 20);
+    assert_eq!(rig.held(0), held);
+}
+
+#[test]
+fn a_full_mirror_keeps_its_copies_through_its_wards_restart() {
+    for writes_at_once in [false, true] {
+        let mut rig = Rig::line(&[1, 1]);
+        let recipients = fill_with_short_texts(&mut rig);
+        rig.run_s(100);
+        let before_bytes = rig.status(1).mirrored_bytes;
+        assert!(rig.tally(0, "mirror_was_full") > 0 && before_bytes > 500_000);
+        rig.restart(0);
+        let ann = rig.resident(0);
+        for _ in 0..300 {
+            writes_at_once.then(|| rig.post(ann, recipients[0], Kind::Emergency));
+            rig.run_ms(200);
+            assert!(rig.status(1).mirrored_bytes > before_bytes / 100 * 99, "{writes_at_once} {:?}", rig.now);
+        }
+    }
+}
+
 #[test]
 fn a_second_folder_that_is_short_of_room_gives_up_only_what_the_node_can_read() {
     for is_corrupt in [false, true] {
