@@ -167,24 +167,24 @@ function __wbg_get_imports() {
             const ret = arg0.buffer;
             return ret;
         },
-        __wbg_close_a351ac944e75955b: function(arg0, arg1) {
+        __wbg_close_31a2dfeff41c5c3b: function(arg0, arg1) {
             arg0.close(arg1 >>> 0);
         },
         __wbg_construct_1cd8c248a65f2f3c: function() { return handleError(function (arg0, arg1) {
             const ret = Reflect.construct(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_dial_f0388312eb0eaa4f: function(arg0, arg1, arg2, arg3) {
+        __wbg_dial_77b68ed03e67df02: function(arg0, arg1, arg2, arg3) {
             arg0.dial(arg1 >>> 0, getStringFromWasm0(arg2, arg3));
         },
-        __wbg_error_a363b09e0f83bb8b: function(arg0, arg1) {
+        __wbg_error_12756de339f0ad59: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
         },
-        __wbg_file_899a1dfb9bc0afe0: function(arg0, arg1, arg2) {
+        __wbg_file_91e2809d12176bb6: function(arg0, arg1, arg2) {
             const ret = arg0.file(getStringFromWasm0(arg1, arg2));
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_flush_c4024eb49c233696: function() { return handleError(function (arg0) {
+        __wbg_flush_6ef9b326d95bbe4e: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
         __wbg_getRandomValues_2dd18d196cda08aa: function() { return handleError(function (arg0, arg1) {
@@ -201,7 +201,7 @@ function __wbg_get_imports() {
             const ret = Reflect.get(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_left_1d834b37ff05b493: function(arg0) {
+        __wbg_left_88517942a14e8509: function(arg0) {
             const ret = arg0.left();
             return ret;
         },
@@ -236,18 +236,18 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_read_7e1cfe8c97d532c7: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_read_d6bfe8d367b7f922: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.read(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbg_say_96f623328385b851: function(arg0, arg1, arg2) {
+        __wbg_say_013c9cd72e7ff52b: function(arg0, arg1, arg2) {
             arg0.say(getStringFromWasm0(arg1, arg2));
         },
-        __wbg_size_51a530d2e79ab2de: function() { return handleError(function (arg0) {
+        __wbg_size_8996b60e3436ca01: function() { return handleError(function (arg0) {
             const ret = arg0.size();
             return ret;
         }, arguments); },
-        __wbg_spend_a2f5382e01666132: function(arg0) {
+        __wbg_spend_8c30afb2db6239de: function(arg0) {
             const ret = arg0.spend();
             return ret;
         },
@@ -267,31 +267,31 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_steadyMs_027003bda40851bb: function(arg0) {
+        __wbg_steadyMs_3fe010e866a6933b: function(arg0) {
             const ret = arg0.steadyMs();
             return ret;
         },
-        __wbg_topUp_7e8550617aae2598: function(arg0) {
+        __wbg_topUp_1ec1c6a2d5ca8065: function(arg0) {
             const ret = arg0.topUp();
             return ret;
         },
-        __wbg_truncate_bcdbb9ba95b5b296: function() { return handleError(function (arg0, arg1) {
+        __wbg_truncate_61b5c80828591f64: function() { return handleError(function (arg0, arg1) {
             arg0.truncate(arg1);
         }, arguments); },
         __wbg_wait_2549ff50fd788a9d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wallMs_14bcb17f264dd053: function(arg0) {
+        __wbg_wallMs_9d86248220082c45: function(arg0) {
             const ret = arg0.wallMs();
             return ret;
         },
-        __wbg_write_4a9cf77d3240b6e3: function(arg0, arg1, arg2, arg3) {
+        __wbg_write_7f4bcc5480b38525: function(arg0, arg1, arg2, arg3) {
             var v0 = getArrayU8FromWasm0(arg2, arg3).slice();
             wasm.__wbindgen_free(arg2, arg3 * 1, 1);
             arg0.write(arg1 >>> 0, v0);
         },
-        __wbg_write_f513fe18e13b0920: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_write_871e856e9d56cc4b: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0) {
