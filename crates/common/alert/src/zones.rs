@@ -33,14 +33,19 @@ impl Zones {
     }
 
     /// Whether a warning for these zones outlasts cancellations for those. Names are free text, and one code may be that of
-    /// a whole county, so either kind counts wherever the cancellations have it.
+    /// a whole county, so either kind counts wherever the cancellations have it. Beside several codes, names that
+    /// are all new are only another wording.
     pub(crate) fn outlast(&self, ended: &[&Self]) -> bool {
         let leave_one = |ended: &[&Self]| {
             let lack = |kind: fn(&Self) -> &[u32]| {
                 ended.iter().any(|it| !kind(it).is_empty())
                     && kind(self).iter().any(|zone| ended.iter().all(|it| !kind(it).contains(zone)))
             };
-            lack(|it| &it.codes) || lack(|it| &it.names)
+            let is_reworded = self.codes.len() > 1
+                && ended
+                    .iter()
+                    .all(|it| !it.codes.is_empty() && it.names.iter().all(|name| !self.names.contains(name)));
+            lack(|it| &it.codes) || lack(|it| &it.names) && !is_reworded
         };
         leave_one(ended) && ended.iter().all(|it| leave_one(&[it]))
     }

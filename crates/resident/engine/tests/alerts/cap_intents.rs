@@ -382,3 +382,19 @@ fn a_cancellation_with_no_area_ends_the_update_that_release_0_5_issued_for_its_o
         assert_eq!(in_force(&apps[2]).len(), usize::from(stays), "{references:?}");
     }
 }
+
+#[test]
+fn a_file_that_went_everywhere_does_so_again_for_its_later_block() {
+    for who in [0, 1] {
+        let mut apps = office();
+        let file = file_referring_to(("Alert", 1), &[], &[("Watch", NORTH), ("Tide", NORTH)]);
+        let effective = "<effective>2027-01-15T08:40:00-00:00</effective><headline>Tide";
+        let file = Base64(String::from_utf8(file.0).unwrap().replace("<headline>Tide", effective).into());
+        apps[0].ask(Command::IssueCap { file: file.clone(), everywhere: true, now_s: None }).unwrap();
+        spread(&mut apps);
+        let now_s = Some((WALL - Instant::ZERO).as_secs() as u32 + 2400);
+        apps[who].ask(Command::IssueCap { file, everywhere: false, now_s }).unwrap();
+        spread(&mut apps);
+        assert_eq!(in_force(&apps[2]), ["Watch\n\nTide"]);
+    }
+}

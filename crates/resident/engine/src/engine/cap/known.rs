@@ -93,6 +93,16 @@ impl Engine {
         }
     }
 
+    /// Whether an alerter has sent this very file to the whole region.
+    pub(super) fn was_overruled(&self, message: &Record) -> bool {
+        let mut sources =
+            self.client.iter().flat_map(|it| it.valid_alerts()).filter_map(|it| it.alert().extras.source);
+        sources.any(|source| {
+            source.file() == Some(short(&message.name))
+                && source.dossier().is_some_and(|it| it.is_overruled && it.is_test == message.is_test)
+        })
+    }
+
     pub(super) fn told_messages(&self) -> Result<Vec<harbor_alert::Message>, Problem> {
         let alerts = self.client.as_ref().map(|client| client.valid_alerts()).unwrap_or_default();
         Ok(harbor_alert::Message::told_by(&alerts, &self.viewer()?.1.warnable().collect()))

@@ -1,5 +1,6 @@
 //! Reading a file: what time it is for it, and where each of its blocks applies.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use harbor_alert::{Nodes, Source};
@@ -108,8 +109,11 @@ fn union(areas: &[Option<Nodes>]) -> Option<Nodes> {
 fn record_of(now_s: i64, message: &Message) -> Record {
     let infos = || message.infos.iter();
     let shapes = infos().flat_map(|info| &info.shapes);
-    let originals = infos().filter(|it| it.language == message.infos[0].language);
-    let names = originals.flat_map(|info| info.places.iter().filter(|it| !info.codes.contains(it)));
+    let names_in = |language: &str| {
+        let blocks = infos().filter(|it| it.language == language);
+        let names = blocks.flat_map(|info| info.places.iter().filter(|it| !info.codes.contains(it)));
+        BTreeSet::from_iter(names.flat_map(|it| it.split(';')).map(|it| it.trim().to_owned()))
+    };
     Record {
         name: message.name.clone(),
         references: message.references.clone(),
@@ -121,7 +125,12 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         texts: digest(infos().flat_map(|info| [&*info.paragraphs, &info.captions].concat())),
         zones: Some(Zones {
             codes: infos().flat_map(|info| info.codes.clone()).collect(),
-            names: names.flat_map(|it| it.split(';')).map(|it| it.trim().to_owned()).collect(),
+            // A translation may be for only some of them.
+            names: infos()
+                .rev()
+                .map(|it| names_in(&it.language))
+                .max_by_key(BTreeSet::len)
+                .unwrap_or_default(),
         }),
         has_only_points: infos().flat_map(|info| &info.shapes).all(|it| it.is_point()),
         read_s: now_s,

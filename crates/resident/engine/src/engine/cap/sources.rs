@@ -66,5 +66,7 @@ pub fn of_narrowing(narrowed: Option<Source>, source: &Source) -> Source {
 
 /// The same for one that cancels it, which is the file's doing, even if the words that it ends are an alerter's.
 pub fn of_cancellation(ended: Option<Source>, source: &Source) -> Source {
-    ended.unwrap_or_default().with(&source.dossier().unwrap_or_default())
+    let ended = ended.unwrap_or_default();
+    let is_overruled = ended.dossier().is_some_and(|it| it.is_overruled);
+    ended.with(&Dossier { is_overruled, ..source.dossier().unwrap_or_default() })
 }

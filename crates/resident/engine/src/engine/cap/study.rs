@@ -41,7 +41,7 @@ impl Engine {
             (memos::load(&self.store, file.times.now_s, &alerts)?, self.standing_among(&alerts)?);
         let told = [self.earlier_releases_messages(region), self.told_messages()?].concat();
         self.ensure_within_reach(&file.record)?;
-        let areas = file.place(region, everywhere, &in_force);
+        let areas = file.place(region, everywhere || self.was_overruled(&file.record), &in_force);
 
         let memo = take_record(&mut read, &file.message);
         let lacks_outline = memo.as_ref().is_none_or(|it| it.is_recalled);
