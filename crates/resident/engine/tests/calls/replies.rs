@@ -241,3 +241,28 @@ fn a_reply_that_has_waited_goes_only_if_its_gateways_plan_still_lists_its_dispat
         assert_eq!([county.replies(ana).len(), states(&mut county, dev).len()], [usize::from(is_listed); 2]);
     }
 }
+
+#[test]
+fn an_upgrade_finds_a_replys_call_though_its_line_stands_below_a_later_one() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.reply(maria, "help", "stay there");
+    county.mark(maria, "help", Mark::Closed);
+    county.call(ana, "the roof is off");
+    county.reply(maria, "the roof is off", "walk to the church");
+    county.stop(dev);
+    // 0.5.0 put a colleague's reply where it was when it came.
+    county.run_sql(
+        dev,
+        "UPDATE message SET place = (SELECT printf('%012x8', id) FROM message WHERE text = 'the roof is off')
+        WHERE text = 'stay there'",
+    );
+    county.forget_positions(dev);
+    county.run_s(5);
+    for who in [maria, dev] {
+        assert_eq!(
+            county.thread(who, "help"),
+            ["help", "stay there", "the roof is off", "walk to the church"]
+        );
+    }
+}

@@ -13,7 +13,7 @@ use harbor_region::Desk;
 
 use super::remarks::print_of;
 use super::replies::pos_of;
-use super::table::{Cause, Kept, name_of};
+use super::table::{Cause, Kept, Shown, name_of};
 use super::{Arrived, Client, Stop};
 use crate::seal::Print;
 use crate::wire::{self, Remark, Reply};
@@ -40,13 +40,37 @@ fn take_nonce(text: &[u8], Kept { name, read, .. }: &mut Kept) -> [u8; 4] {
 impl<S: Storage> Client<S> {
     /// Gives each of a history's replies its position, and its call any that it lacks. The oldest comes first.
     pub fn place_earlier_replies(&mut self, now: Instant, lines: Vec<EarlierReply>) -> Result<(), Error> {
-        let mut calls = BTreeMap::<_, Vec<_>>::new();
-        for line in lines {
-            if let Ok((name, _)) = self.word_at_desk(line.call) {
-                calls.entry(name).or_default().push(line);
+        let mut lines = Vec::from_iter(lines.into_iter().filter_map(|line| {
+            let (name, Shown { caller, .. }) = self.word_at_desk(line.call).ok()?;
+            Some((name, caller, line, false))
+        }));
+        let mut said = if lines.is_empty() { Vec::new() } else { self.replies_with_lines()? };
+        // A history knows only the word above a line. A reply that came late may stand below any of its caller's calls.
+        for must_be_above in [true, false] {
+            for (name, caller, line, is_found) in lines.iter_mut().rev().filter(|(.., is_found)| !is_found) {
+                let place = said.iter().rposition(|(call, whose, text)| {
+                    text == line.text.as_bytes() && if must_be_above { call == name } else { whose == caller }
+                });
+                if let Some(place) = place {
+                    (*name, *is_found) = (said.remove(place).0, true);
+                }
             }
         }
+        let mut calls = BTreeMap::<_, Vec<_>>::new();
+        lines.into_iter().for_each(|(name, _, line, _)| calls.entry(name).or_default().push(line));
         calls.into_iter().try_for_each(|(name, lines)| self.place_replies_of(now, name, &lines))
+    }
+
+    /// The call, the caller and the text of each reply that 0.5.0 kept in a call and showed.
+    fn replies_with_lines(&self) -> Result<Vec<(harbor_calls::Name, u64, Vec<u8>)>, Error> {
+        let mut said = Vec::new();
+        for kept in self.live_calls()? {
+            for entry in self.thread_of(&kept.call).iter().filter(|it| !it.is_retold && it.has_line(&kept)) {
+                let shown = self.shown_word(name_of(entry.reply.word))?;
+                said.extend(shown.map(|shown| (kept.name, shown.caller, text_of(&entry.reply.words))));
+            }
+        }
+        Ok(said)
     }
 
     fn place_replies_of(
