@@ -346,3 +346,26 @@ fn a_seeded_call_ends_closed_at_every_desk_that_has_it_or_else_with_a_person() {
         }
     }
 }
+
+#[test]
+fn a_colleague_hears_of_a_close_though_open_calls_fill_their_part_of_a_small_store() {
+    let mut county =
+        County::new("name = 'small'\nnode = [{ name = 'hall', kind = 'gateway', storage_mib = 0.15 }]");
+    let [maria, olga] = ["Maria", "Olga"].map(|name| county.settle(name, HALL));
+    [maria, olga].into_iter().for_each(|who| county.list(who));
+    county.begin();
+    for words in (0..40).map(|number| format!("call {number}")) {
+        let caller = county.settle("Ana", HALL);
+        county.start(caller);
+        county.call(caller, &words);
+        county.mark(maria, &words, Mark::Taken);
+        county.stop(caller);
+    }
+    county.stop(olga);
+    county.mark(maria, "call 0", Mark::Closed);
+    county.stop(maria);
+    county.run_s(15);
+    county.start(olga);
+    county.run_s(5);
+    assert_eq!(county.stage(olga, "call 0"), Some(Stage::Closed));
+}

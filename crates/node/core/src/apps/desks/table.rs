@@ -36,6 +36,8 @@ pub struct Table {
     touched: BTreeSet<Name>,
     unsaved: BTreeSet<Name>,
     bytes: u64,
+    /// Of those, the calls that are [shelved](Entry::is_shelved).
+    shelved_bytes: u64,
     /// Records that wait for the first turn, which brings the plan and the clock.
     replayed: Vec<(Option<Key>, Record)>,
     earlier: Earlier,
@@ -63,6 +65,8 @@ pub struct Entry {
     changed: Duration,
     key: Option<Key>,
     bytes: u64,
+    /// It is closed, and has given up its room on the disk. Those who missed the close may still ask for it.
+    is_shelved: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -199,7 +203,17 @@ impl Table {
             let (replica, changed) = (Replica::new(cx.me), cx.custody.clock.uptime(cx.now));
             self.by_age.insert((changed, name));
             let (digest, rests_until) = (replica.call().digest(), Instant::ZERO);
-            Entry { replica, digest, is_open: false, need: None, rests_until, changed, key: None, bytes: 0 }
+            Entry {
+                replica,
+                digest,
+                is_open: false,
+                need: None,
+                rests_until,
+                changed,
+                key: None,
+                bytes: 0,
+                is_shelved: false,
+            }
         });
         for &word in call.words.keys().filter(|&&word| word != name) {
             let is_within = |apart: &Entry| apart.call().words.keys().all(|it| call.words.contains_key(it));
@@ -282,9 +296,10 @@ impl Table {
             let (call, mirrors) = (entry.call().clone(), entry.replica.mirrors().clone());
             let (changed_s, is_owed) = (entry.changed.as_secs(), entry.replica.owes_anyone());
             let record = Record { name, call, mirrors, changed_s, is_owed }.encode();
+            self.shelved_bytes -= if std::mem::take(&mut entry.is_shelved) { entry.bytes } else { 0 };
             self.bytes -= std::mem::replace(&mut entry.bytes, record.len() as u64);
             self.bytes += entry.bytes;
-            if entry.key.is_some() || self.bytes <= room {
+            if entry.key.is_some() || self.bytes - self.shelved_bytes <= room {
                 let Ok(key) = store.put(&record) else { return self.rewrite(name) };
                 self.replaced.extend(entry.key.replace(key));
                 self.set_edition(name, Some((key, &record)));
@@ -310,8 +325,10 @@ impl Table {
     /// It stays well clear of the limits, so that calls which come before the next look have room.
     pub fn forget_old<D: Disk>(&mut self, cx: &Context<D>) {
         let (uptime, mut after) = (cx.custody.clock.uptime(cx.now), Default::default());
-        let room = (cx.custody.quota_bytes() / QUOTA_DIVISOR).min(MOST_BYTES) / 2;
-        let is_crowded = |table: &Self| table.bytes > room || table.entries.len() > MOST_CALLS / 2;
+        let room = cx.custody.quota_bytes() / QUOTA_DIVISOR / 2;
+        let lacks_memory =
+            |table: &Self| table.bytes > MOST_BYTES / 2 || table.entries.len() > MOST_CALLS / 2;
+        let is_crowded = |table: &Self| table.bytes - table.shelved_bytes > room || lacks_memory(table);
         while is_crowded(self)
             && let Some((_, name)) = self.traces.pop_first()
         {
@@ -324,7 +341,9 @@ impl Table {
             if !is_old && !is_crowded(self) {
                 break;
             }
-            if !entry.is_open || is_old && (entry.need.is_none() || !entry.is_member()) {
+            if !entry.is_open && entry.is_current(cx) && !lacks_memory(self) {
+                self.shelve(name);
+            } else if !entry.is_open || is_old && (entry.need.is_none() || !entry.is_member()) {
                 let trace = Some(entry.call().trace()).filter(|it| is_old && !it.is_empty());
                 match trace {
                     Some(trace) => self.keep_trace(cx, (changed, name), &trace),
@@ -332,6 +351,15 @@ impl Table {
                 }
             }
             after = (changed, name);
+        }
+    }
+
+    fn shelve(&mut self, name: Name) {
+        if let Some(entry) = self.entries.get_mut(&name).filter(|entry| !entry.is_shelved) {
+            entry.is_shelved = true;
+            self.shelved_bytes += entry.bytes;
+            self.replaced.extend(entry.key.take());
+            self.set_edition(name, None);
         }
     }
 
@@ -360,6 +388,7 @@ impl Table {
         self.traces.remove(&(entry.changed, name));
         self.by_age.remove(&(entry.changed, name));
         self.bytes -= entry.bytes;
+        self.shelved_bytes -= if entry.is_shelved { entry.bytes } else { 0 };
         self.replaced.extend(entry.key);
         self.set_edition(name, None);
         Some(entry)
