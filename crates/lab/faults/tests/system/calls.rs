@@ -240,6 +240,21 @@ fn a_shown_call_goes_round_to_the_other_part_of_its_county() {
 }
 
 #[test]
+#[should_panic(expected = "it stays in its part")]
+fn known_issue_a_shown_call_goes_round_where_only_radios_join_the_counties() {
+    for duty in [0.1, 0.01] {
+        let mut story = Story::of_counties("aba", [0, 0], &[(0, 2, FIBER)], &[&[0, 1], &[1, 2]]);
+        story.region.channels.iter_mut().for_each(|channel| channel.duty = duty);
+        (story.desks, story.unattended, story.takers) = (vec![BOB, CAI], vec![BOB], vec![CAI]);
+        story.sever(0);
+        call(&mut story, 300);
+        story.go(899, ANN, 0);
+        let outcome = story.play(900, &[]);
+        assert!(matches!(shown(&outcome)[..], [(BOB, 300), (CAI, 360..420)]), "it stays in its part");
+    }
+}
+
+#[test]
 fn a_crowd_of_untaken_calls_leaves_duty_for_an_emergency() {
     let mut story = Story::new([0, 0], &[], &[&[0, 1]]);
     story.region.channels[0].duty = 0.01;
