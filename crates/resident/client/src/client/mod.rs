@@ -249,7 +249,7 @@ impl<S: Storage> Client<S> {
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
             .chain(self.looks.deadline())
-            .chain(self.traces.deadline())
+            .chain(self.traces_deadline())
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
             .chain(self.groups_deadline())

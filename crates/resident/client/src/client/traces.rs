@@ -22,6 +22,11 @@ use crate::{Card, Error, Event, GroupId, InGroup, MessageId, Storage};
 const MOST_OF_EACH: usize = 64;
 /// A receipt or a later piece may be close behind the piece that tells of a message.
 const GRACE: Duration = Duration::from_secs(60);
+/// Each piece crosses the link to the node's mirror, which may be slow. So after a burst of 16 kB they go at 2 kbit/s.
+const TIME_A_BYTE: Duration = Duration::from_millis(4);
+const BURST: Duration = Duration::from_secs(64);
+/// Expiries are rounded up to this, so that a new attachment leaves the same bytes and the node writes nothing.
+const GRAIN_MICROS: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Trace {
@@ -68,6 +73,9 @@ pub struct Traces {
     forgotten_verdicts: Vec<Verdict>,
     #[serde(skip)]
     is_owed: bool,
+    /// When the pieces so far would all have gone, at their pace.
+    #[serde(skip)]
+    paid_at: Instant,
 }
 
 impl Traces {
@@ -78,13 +86,19 @@ impl Traces {
     pub fn note_attachment(&mut self) {
         (self.attached_with_ms, self.is_owed) = (self.stamp_ms, self.stamp_ms > 0);
     }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        self.recalled.iter().filter(|it| !it.is_reported).map(|it| it.expiry).min()
-    }
 }
 
 impl<S: Storage> Client<S> {
+    pub(super) fn traces_deadline(&self) -> Option<Instant> {
+        let expiries = self.traces.recalled.iter().filter(|it| !it.is_reported).map(|it| it.expiry);
+        expiries.chain(self.next_piece_at()).min()
+    }
+
+    fn next_piece_at(&self) -> Option<Instant> {
+        let is_due = self.link.is_attached() && (self.outbox.is_untraced || self.traces.is_owed);
+        is_due.then(|| Instant::ZERO + (self.traces.paid_at - Instant::ZERO).saturating_sub(BURST))
+    }
+
     fn store_traces(&mut self) {
         self.records.put(Table::Traces, 0, &self.traces);
     }
@@ -146,7 +160,7 @@ impl<S: Storage> Client<S> {
             };
             self.events.push(Event::Forgotten { to: to.key, id, holds: true });
         }
-        if !self.link.is_attached() || !(self.outbox.is_untraced || self.traces.is_owed) {
+        if self.next_piece_at().is_none_or(|at| now < at) {
             return Ok(());
         }
         let wall = self.gateways_wall(now);
@@ -164,11 +178,15 @@ impl<S: Storage> Client<S> {
         }
         traces.extend(self.traces.recalled.iter().filter(|it| !it.is_reported));
         traces.truncate(MOST_OF_EACH);
-        traces.iter_mut().for_each(|it| it.expiry = wall + (it.expiry - now));
+        for Trace { expiry, .. } in &mut traces {
+            *expiry =
+                Instant::from_micros((wall + (*expiry - now)).as_micros().next_multiple_of(GRAIN_MICROS));
+        }
         let (verdicts, kept_groups) = (self.traces.verdicts.clone(), self.traces.kept_groups.clone());
         let piece =
             Piece { life: self.restore, stamp_ms: self.traces.stamp_ms, traces, verdicts, kept_groups };
         let sealed = self.roster_key().seal_loose(&[SINGLE_DEPOSIT], 0, &wire::encode(&piece));
+        self.traces.paid_at = self.traces.paid_at.max(now) + TIME_A_BYTE * sealed.len() as u32;
         self.tell_node(ToNode::Deposit { sealed, replaces: false });
         Ok(())
     }

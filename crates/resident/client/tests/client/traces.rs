@@ -129,9 +129,25 @@ fn just_those_that_never_came_are_reported_whatever_came_before_or_after_the_res
         world.move_to(A, Some(HOME));
         world.air.extend(slow);
         world.flush();
-        world.wait(Draft::DEFAULT_LIFETIME + secs(1));
+        world.wait(Draft::DEFAULT_LIFETIME + secs(30));
         let mut reported = reported(&world);
         reported.sort();
         assert_eq!(reported, lost, "seed {seed}");
     }
+}
+
+#[test]
+fn a_flood_of_texts_leaves_few_bytes_with_the_node_and_its_last_is_still_reported() {
+    let mut world = World::friends();
+    let (backup, mut bytes, mut last) = (world.backup(A), 0, MessageId(0));
+    for _ in 0..300 {
+        let before = world.deposits[&A].clone();
+        last = world.send(A, B, "text");
+        bytes += world.deposits[&A].iter().filter(|it| !before.contains(it)).map(Bytes::len).sum::<usize>();
+    }
+    assert!(bytes < 25_000, "{bytes}");
+    world.wait(secs(30));
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME);
+    assert!(reported(&world).contains(&last) && reported(&world).len() == 64);
 }
