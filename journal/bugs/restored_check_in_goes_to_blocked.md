@@ -6,7 +6,7 @@
 
 **Cause.** The drafts were made before the app had attached. The block that came next stopped only copies of posts, and a mailed roster came after the drafts had gone.
 
-**Fix.** A block that a roster brings back cancels every draft for that contact but an emergency. Drafts wait for the roster as incoming messages do.
+**Fix.** A block that a roster brings back cancels every draft for that contact but an emergency, as that draft is about to be sealed. Drafts wait for the roster as incoming messages do.
 
 **Tests.** The script of this name, and `what_she_writes_just_after_a_restore_goes_to_nobody_whom_she_had_blocked`.
 

@@ -117,7 +117,11 @@ pub enum Event {
     /// The roster has told of a message that was written after the backup. Its lifetime has passed, and no receipt is known.
     Forgotten {
         to: ResidentKey,
+        /// It was a copy of a post to this group.
+        group: Option<crate::GroupId>,
         id: MessageId,
+        /// Names the report, which the copies of one post share.
+        label: MessageId,
         /// Otherwise a receipt or a later roster has taken that back.
         holds: bool,
     },

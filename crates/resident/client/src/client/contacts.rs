@@ -32,6 +32,16 @@ impl<S: Storage> Client<S> {
     }
 
     pub fn set_trust(&mut self, now: Instant, key: &ResidentKey, trust: Trust) -> Result<(), Error> {
+        self.change_trust(now, key, trust)?;
+        self.stop_posts_to(now, key, |_, copy| trust == Trust::Blocked && !copy.is_accepted)
+    }
+
+    pub(super) fn change_trust(
+        &mut self,
+        now: Instant,
+        key: &ResidentKey,
+        trust: Trust,
+    ) -> Result<(), Error> {
         let handle = self.book.handle_of(key).ok_or(Error::UnknownContact)?;
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
         self.edit_contact(key, |contact| contact.trust = trust)?;
@@ -44,7 +54,6 @@ impl<S: Storage> Client<S> {
             if was == Trust::Blocked {
                 self.unblock_in_groups(now, *key);
             } else {
-                self.stop_posts_to(now, key, |_, copy| !copy.is_accepted)?;
                 self.note_kept_groups()?;
             }
         }

@@ -10,9 +10,9 @@ use super::Client;
 use super::receive::Stop;
 use super::roster::Entry;
 use crate::clock::TOLERANCE;
-use crate::state::{Block, Blocked, Conversation, Table};
+use crate::state::{Block, Blocked, Conversation, Outgoing, Table};
 use crate::wire::Fingerprint;
-use crate::{Error, Event, Now, Storage, Trust};
+use crate::{Error, Event, InGroup, Now, Storage, Trust};
 
 /// So many of each always fit a text.
 const MOST_SPANS: usize = 32;
@@ -140,7 +140,7 @@ impl<S: Storage> Client<S> {
             trust => trust,
         };
         let sure = self.records.find(Table::BlockedInBackup, handle.into())?;
-        self.set_trust(now, &contact.card.key, trust)?;
+        self.change_trust(now, &contact.card.key, trust)?;
         self.records.put(Table::BlockStamp, handle.into(), &stamp);
         let wall = Instant::ZERO + Duration::from_millis(stamp);
         if (contact.trust == Trust::Blocked) == entry.is_blocked {
@@ -150,12 +150,6 @@ impl<S: Storage> Client<S> {
         self.tell_of_recalled_block(now, contact.card.key, span, entry.is_blocked);
         if !entry.is_blocked {
             return self.backdate_unblock(handle, wall, sure);
-        }
-        // She wrote these without a sign that the block stands, as a check-in to her whole family.
-        for (_, draft) in Vec::from_iter(self.outbox.unnumbered(handle)) {
-            if draft.class != Class::Emergency {
-                self.cancel(now, draft.id)?;
-            }
         }
         self.doubt_block(handle)?;
         self.amend_latest_block(handle, |block| block.began.wall = block.began.wall.min(wall))
@@ -191,6 +185,15 @@ impl<S: Storage> Client<S> {
             self.records.put(Table::Blocked, handle.into(), &discarded);
         }
         Ok(())
+    }
+
+    /// She wrote it with no sign that the block stands. It is judged only as it is sealed, since the next piece may lift that.
+    pub(super) fn is_for_recalled_block(&self, serial: u64, draft: &Outgoing) -> Result<bool, Error> {
+        let is_blocked = |it: &Conversation| it.contact.trust == Trust::Blocked;
+        Ok(draft.class != Class::Emergency
+            && self.book.read(&self.records, draft.handle, is_blocked)?
+            && self.records.find::<usize>(Table::BlockedInBackup, draft.handle.into())?.is_some()
+            && !matches!(self.in_group(serial)?, Some(InGroup::Upkeep(_))))
     }
 
     /// For a block from a backup or a roster, which a later roster may lift.

@@ -122,8 +122,9 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn handle_admitted(&mut self, now: Instant, serial: u64) -> Result<(), Error> {
         match self.outbox.get(serial).filter(|message| !message.is_expired) {
-            Some(Outgoing { sealed: None, id, handle, .. })
-                if self.is_for_former_member(serial, handle)? =>
+            Some(draft @ Outgoing { sealed: None, id, handle, .. })
+                if self.is_for_former_member(serial, handle)?
+                    || self.is_for_recalled_block(serial, &draft)? =>
             {
                 self.cancel(now, id).map(drop)
             }

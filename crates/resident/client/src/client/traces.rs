@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{Refusal, SINGLE_DEPOSIT, ToNode};
-use harbor_bundle::{Class, Instant, Lifetime, ResidentKey};
+use harbor_bundle::{Instant, Lifetime, ResidentKey};
 use serde::{Deserialize, Serialize};
 
 use super::open::Expected;
@@ -22,9 +22,11 @@ use crate::{Card, Error, Event, GroupId, InGroup, MessageId, Storage};
 const MOST_OF_EACH: usize = 64;
 /// A receipt or a later piece may be close behind the piece that tells of a message.
 const GRACE: Duration = Duration::from_secs(60);
-/// Each piece crosses the link to the node's mirror, which may be slow. So after a burst of 16 kB they go at 2 kbit/s.
-const TIME_A_BYTE: Duration = Duration::from_millis(4);
+/// Each piece crosses the link to the node's mirror, which may be slow. So after a burst of 8 kB they go at 1 kbit/s.
+const TIME_A_BYTE: Duration = Duration::from_millis(8);
 const BURST: Duration = Duration::from_secs(64);
+/// A node of 0.5.0 keeps every piece, and would push the rest of the roster out. So that replaces them after this many bytes.
+const MOST_PILED_BYTES: usize = 16 << 10;
 /// Expiries are rounded up to this, so that a new attachment leaves the same bytes and the node writes nothing.
 const GRAIN_MICROS: u64 = 10_000_000;
 
@@ -33,11 +35,26 @@ struct Trace {
     id: MessageId,
     to: Card,
     number: u32,
-    /// In a piece it is by the gateway's wall clock, and in our records by the steady time.
+    /// In a piece it is by the later of two wall clocks, and in our records by the steady time.
     expiry: Instant,
+    lifetime: Lifetime,
+    /// For a copy of a post, its group and a number that its other copies share.
+    post: Option<(GroupId, u16)>,
     /// The digests up to its own number, and up to those next to which a receipt's run is likely to begin or end.
     digests: [(u32, Print); 4],
     is_reported: bool,
+}
+
+impl Trace {
+    /// It is not the message's own, which the resident may give to a new one.
+    fn label(&self) -> MessageId {
+        let named = wire::encode(&(self.post, self.post.is_none().then_some(self.id)));
+        MessageId::of_group(blake3::hash(&named).as_bytes())
+    }
+
+    fn report(&self, group: Option<GroupId>, holds: bool) -> Event {
+        Event::Forgotten { to: self.to.key, group, id: self.id, label: self.label(), holds }
+    }
 }
 
 /// A draft was admitted, or else refused.
@@ -76,6 +93,11 @@ pub struct Traces {
     /// When the pieces so far would all have gone, at their pace.
     #[serde(skip)]
     paid_at: Instant,
+    #[serde(skip)]
+    piled_bytes: usize,
+    /// What the bodies of the latest piece's messages say of groups, as a body may be large.
+    #[serde(skip)]
+    in_groups: Vec<(u64, Option<InGroup>)>,
 }
 
 impl Traces {
@@ -85,17 +107,18 @@ impl Traces {
 
     pub fn note_attachment(&mut self) {
         (self.attached_with_ms, self.is_owed) = (self.stamp_ms, self.stamp_ms > 0);
+        self.piled_bytes = 0;
     }
 }
 
 impl<S: Storage> Client<S> {
     pub(super) fn traces_deadline(&self) -> Option<Instant> {
         let expiries = self.traces.recalled.iter().filter(|it| !it.is_reported).map(|it| it.expiry);
-        expiries.chain(self.next_piece_at()).min()
+        expiries.chain(self.next_piece_at()).min().filter(|_| self.link.is_attached())
     }
 
     fn next_piece_at(&self) -> Option<Instant> {
-        let is_due = self.link.is_attached() && (self.outbox.is_untraced || self.traces.is_owed);
+        let is_due = self.outbox.is_untraced || self.traces.is_owed;
         is_due.then(|| Instant::ZERO + (self.traces.paid_at - Instant::ZERO).saturating_sub(BURST))
     }
 
@@ -128,52 +151,64 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn trace_of(&self, serial: u64) -> Result<Option<Trace>, Error> {
-        let Some(Outgoing { id, handle, class, expiry, sealed: Some(sealed), .. }) = self.outbox.get(serial)
+    fn trace_of(&self, serial: u64, in_group: Option<InGroup>) -> Result<Option<Trace>, Error> {
+        let Some(Outgoing { id, handle, sent, expiry, lifetime, sealed: Some(sealed), .. }) =
+            self.outbox.get(serial)
         else {
             return Ok(None);
         };
         let read = |it: &Conversation| (it.contact.card, it.sending.count);
         let (number, (to, count)) = (sealed.number, self.book.read(&self.records, handle, read)?);
-        let may_be_upkeep = id >= MessageId::FIRST_OF_GROUPS && class != Class::Bulk;
-        if to.key.is_stand_in() || may_be_upkeep && matches!(self.in_group(serial)?, Some(InGroup::Upkeep(_)))
-        {
-            return Ok(None);
-        }
+        let post = match in_group {
+            _ if to.key.is_stand_in() => return Ok(None),
+            Some(InGroup::Upkeep(_)) => return Ok(None),
+            Some(InGroup::Post(group)) => Some((group, (sent.as_micros() / 1000) as u16)),
+            None => None,
+        };
         let gap = self.outbox.among(handle, 0..=number - 1).next_back().map_or(0, |(.., it)| it.number);
         let mut digests = [number, number - 1, gap, count].map(|it| (it, Print::default()));
         for (number, digest) in &mut digests {
             *digest = self.records.digest_up_to(handle, *number)?.unwrap_or_default();
         }
-        Ok(Some(Trace { id, to, number, expiry, digests, is_reported: false }))
+        Ok(Some(Trace { id, to, number, expiry, lifetime, post, digests, is_reported: false }))
     }
 
     pub(super) fn drive_traces(&mut self, now: Instant) -> Result<(), Error> {
+        // The node may have a later piece, or the receipt.
+        if !self.link.is_attached() {
+            return Ok(());
+        }
         while let Some(trace) = self.traces.recalled.iter_mut().find(|it| !it.is_reported && it.expiry <= now)
         {
             trace.is_reported = true;
-            let Trace { id, to, .. } = *trace;
+            let trace = *trace;
             self.store_traces();
-            match self.meet_stranger(to) {
-                Err(Error::TooManyConversations | Error::UnusableKey) => continue,
-                met => met?,
-            };
-            self.events.push(Event::Forgotten { to: to.key, id, holds: true });
+            let group = trace.post.map(|(id, _)| id).filter(|&id| self.group(id).is_some());
+            if group.is_none() {
+                match self.meet_stranger(trace.to) {
+                    Err(Error::TooManyConversations | Error::UnusableKey) => continue,
+                    met => met?,
+                };
+            }
+            self.events.push(trace.report(group, true));
         }
         if self.next_piece_at().is_none_or(|at| now < at) {
             return Ok(());
         }
-        let wall = self.gateways_wall(now);
+        let wall = self.gateways_wall(now).max(self.wall(now));
         if std::mem::take(&mut self.outbox.is_untraced) {
             self.traces.stamp_ms = next_stamp_ms(wall, self.traces.stamp_ms.max(self.traces.heard.1));
             self.store_traces();
         }
         self.traces.is_owed = false;
-        let mut traces = Vec::new();
+        let (mut traces, known) = (Vec::new(), std::mem::take(&mut self.traces.in_groups));
         // Words about groups take no room, unless there are very many.
         for serial in self.outbox.last_to_expire().take(4 * MOST_OF_EACH) {
             if traces.len() < MOST_OF_EACH {
-                traces.extend(self.trace_of(serial)?);
+                let in_group = known.iter().find(|it| it.0 == serial).map(|it| it.1);
+                let in_group = in_group.map_or_else(|| self.in_group(serial), Ok)?;
+                self.traces.in_groups.push((serial, in_group));
+                traces.extend(self.trace_of(serial, in_group)?);
             }
         }
         traces.extend(self.traces.recalled.iter().filter(|it| !it.is_reported));
@@ -187,6 +222,11 @@ impl<S: Storage> Client<S> {
             Piece { life: self.restore, stamp_ms: self.traces.stamp_ms, traces, verdicts, kept_groups };
         let sealed = self.roster_key().seal_loose(&[SINGLE_DEPOSIT], 0, &wire::encode(&piece));
         self.traces.paid_at = self.traces.paid_at.max(now) + TIME_A_BYTE * sealed.len() as u32;
+        self.traces.piled_bytes += sealed.len();
+        if self.traces.piled_bytes > MOST_PILED_BYTES {
+            self.traces.piled_bytes = sealed.len();
+            self.deposit_roster(now)?;
+        }
         self.tell_node(ToNode::Deposit { sealed, replaces: false });
         Ok(())
     }
@@ -195,33 +235,42 @@ impl<S: Storage> Client<S> {
     pub(super) fn recall_traces(&mut self, now: Instant, piece: Piece) -> Result<bool, Error> {
         let Piece { life, stamp_ms, traces, verdicts, kept_groups } = piece;
         kept_groups.into_iter().for_each(|group| self.keep_group(group));
-        if life == self.restore && stamp_ms <= self.traces.attached_with_ms || stamp_ms <= self.traces.heard.1
+        let (heard_life, heard_ms) = self.traces.heard;
+        if life == self.restore && stamp_ms <= self.traces.attached_with_ms
+            || (stamp_ms, life) <= (heard_ms, heard_life)
         {
             return Ok(false);
         }
-        self.events.staged.extend((life == self.restore).then_some(Event::WentBack));
-        // Then it has settled whatever it no longer lists.
-        let is_sequel = life == self.traces.heard.0 && traces.len() < MOST_OF_EACH;
-        let (wall, mut earlier) = (self.gateways_wall(now), std::mem::take(&mut self.traces.recalled));
+        // An app that knows of its restore has withheld its drafts.
+        if life == self.restore {
+            self.events.push(Event::WentBack);
+            self.traces.forgotten_verdicts = verdicts;
+        }
+        // Then its author has settled whatever it no longer lists, or has told the resident of it.
+        let is_whole = traces.len() < MOST_OF_EACH;
+        // A wrong clock may only put a report off.
+        let wall = self.gateways_wall(now).min(self.wall(now));
+        let mut earlier = std::mem::take(&mut self.traces.recalled);
         for mut trace in traces {
             let digest = self.digest_sent_to(&trace.to.key, trace.number)?;
             if digest != Some(trace.digests[0].1) && self.outbox.find_unexpired(now, trace.id).is_none() {
-                trace.expiry = now + (trace.expiry - wall).clamp(GRACE, Lifetime::LONGEST.duration());
+                trace.expiry = now + (trace.expiry - wall).min(trace.lifetime.duration()).max(GRACE);
                 trace.is_reported = earlier.iter().any(|it| it.id == trace.id && it.is_reported);
                 self.traces.recalled.push(trace);
             }
             earlier.retain(|it| it.id != trace.id);
         }
-        earlier.iter().filter(|_| is_sequel).for_each(|it| self.take_report_back(it));
-        (self.traces.heard, self.traces.forgotten_verdicts) = ((life, stamp_ms), verdicts);
+        earlier.iter().filter(|_| is_whole).for_each(|it| self.take_report_back(it));
+        self.traces.heard = (life, stamp_ms);
         self.outbox.is_untraced = true;
         self.store_traces();
         Ok(!self.traces.recalled.is_empty())
     }
 
-    fn take_report_back(&mut self, &Trace { id, to, is_reported, .. }: &Trace) {
-        if is_reported {
-            self.events.push(Event::Forgotten { to: to.key, id, holds: false });
+    /// That of a post stands while any of its copies is unconfirmed.
+    fn take_report_back(&mut self, trace: &Trace) {
+        if trace.is_reported && self.traces.recalled.iter().all(|it| it.label() != trace.label()) {
+            self.events.push(trace.report(None, false));
         }
     }
 

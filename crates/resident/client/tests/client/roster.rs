@@ -423,8 +423,12 @@ fn a_roster_of_unconfirmed_messages_opens() {
     world.deposits.insert(B, vec![bytes::Bytes::from_static(include_bytes!("roster_4.bin"))]);
     world.restore(B, world.backup(B), true);
     world.wait(Draft::DEFAULT_LIFETIME);
-    let report = Event::Forgotten { to: world.card(A).key, id: harbor_client::MessageId(1), holds: true };
-    assert!(world.history(B).contains(&report));
+    assert!(
+        world
+            .history(B)
+            .iter()
+            .any(|it| matches!(it, Event::Forgotten { to, .. } if *to == world.card(A).key))
+    );
 }
 
 #[test]
@@ -467,4 +471,20 @@ fn a_block_that_has_no_stamp_as_0_5_0_made_it_outlasts_a_restore() {
     world.restore(B, upgraded, false);
     world.restore(B, backup, true);
     assert_eq!(world.apps[B].contacts().unwrap()[0].trust, Trust::Blocked);
+}
+
+#[test]
+fn a_draft_after_a_restore_is_cancelled_only_if_the_rosters_block_still_stands() {
+    for is_lifted in [true, false] {
+        let mut world = World::friends();
+        let backup = world.backup(B);
+        set_trust(&mut world, Trust::Blocked);
+        is_lifted.then(|| set_trust(&mut world, Trust::Accepted));
+        world.move_to(B, None);
+        world.restore(B, backup, true);
+        let id = world.send(B, A, "I am safe");
+        world.move_to(B, Some(HOME));
+        world.calm(2);
+        assert_eq!(world.fate(B, id).last().unwrap(), if is_lifted { "delivered" } else { "cancelled" });
+    }
 }

@@ -40,7 +40,8 @@ fn a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
         world.wait(secs(120));
         world.restart(A);
         assert_eq!(reported(&world), [id], "she is told nothing");
-        assert!(world.history(A).contains(&Event::Forgotten { to: world.card(to).key, id, holds: true }));
+        let is_for_them = |it: &Event| matches!(it, Event::Forgotten { to: key, label, .. } if *key == world.card(to).key && *label != id);
+        assert!(world.history(A).iter().any(is_for_them));
         assert_eq!(world.history(A).contains(&Event::WentBack), !is_told);
     }
 }
@@ -146,8 +147,62 @@ fn a_flood_of_texts_leaves_few_bytes_with_the_node_and_its_last_is_still_reporte
         bytes += world.deposits[&A].iter().filter(|it| !before.contains(it)).map(Bytes::len).sum::<usize>();
     }
     assert!(bytes < 25_000, "{bytes}");
-    world.wait(secs(30));
+    world.wait(secs(90));
     world.restore(A, backup, true);
     world.wait(Draft::DEFAULT_LIFETIME);
     assert!(reported(&world).contains(&last) && reported(&world).len() == 64);
+}
+
+#[test]
+fn no_one_wrong_clock_brings_a_report_early() {
+    const DAYS: i64 = 4 * 86_400;
+    for [before, after] in [
+        [(0, -DAYS), (0, 0)],
+        [(-DAYS, 0), (0, 0)],
+        [(0, 0), (DAYS, 0)],
+        [(0, 0), (0, DAYS)],
+        [(0, DAYS), (0, 0)],
+    ] {
+        let mut world = World::on_devices(0);
+        (world.wrong_s[A], world.gateway_wrong_s) = before;
+        world.restart(A);
+        let backup = world.backup(A);
+        let id = world.send(A, B, "lost");
+        (world.wrong_s[A], world.gateway_wrong_s) = after;
+        world.restore(A, backup, true);
+        world.wait(Draft::DEFAULT_LIFETIME - secs(60));
+        assert_eq!(reported(&world), [], "{before:?} {after:?}");
+        world.wait(Draft::DEFAULT_LIFETIME);
+        assert_eq!(reported(&world), [id]);
+    }
+}
+
+#[test]
+fn a_spare_keeps_no_report_of_what_the_phone_saw_delivered() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    world.send(A, B, "delivered");
+    let (phone, text) = (world.backup(A), world.take_one());
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME / 2);
+    let spare = world.backup(A);
+    world.restore(A, phone, true);
+    world.air = vec![text];
+    world.flush();
+    world.wait(Draft::DEFAULT_LIFETIME);
+    world.restore(A, spare, false);
+    world.wait(secs(600));
+    assert_eq!(reported(&world), []);
+}
+
+/// A node of 0.5.0 lets go of earlier pieces only for one that replaces them all.
+#[test]
+fn the_whole_roster_is_left_again_before_the_lists_can_pile_up() {
+    let mut world = World::friends();
+    world.deposits.clear();
+    for _ in 0..64 {
+        world.send(A, B, "text");
+        world.wait(secs(60));
+    }
+    assert!(world.deposits[&A].iter().any(|it| it[0] == 1));
 }

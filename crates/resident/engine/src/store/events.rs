@@ -50,22 +50,20 @@ impl Store {
             Event::Revived { id } => self.advance(*id, State::Waiting, None, revisions),
             Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
-            Event::Forgotten { to, id, holds: true } => {
-                let sql =
-                    "SELECT 1 FROM message WHERE label = ?1 UNION ALL SELECT 1 FROM copy WHERE label = ?1
-                    UNION ALL SELECT 1 FROM erased_label WHERE label = ?1";
-                // The backup had it as a draft, whose line says that it may not have gone.
-                if self.value::<bool>(sql, [id.0.cast_signed()])?.is_some() {
+            Event::Forgotten { to, group, id, label, holds: true } => {
+                let sql = "SELECT 1 FROM message WHERE label IN (?1, ?2) UNION ALL SELECT 1 FROM copy WHERE label = ?1
+                    UNION ALL SELECT 1 FROM erased_label WHERE label IN (?1, ?2)";
+                // Another copy of the post has been reported, or the backup had it as a draft that may not have gone.
+                if self.value::<bool>(sql, [id, label].map(|it| it.0.cast_signed()))?.is_some() {
                     return Ok(());
                 }
-                let line = put(to, Place::Ours(*id), State::Forgotten)?;
+                let to = group.map_or(*to, crate::party::group);
+                let line = self.put(&to, Place::Ours(*label), State::Forgotten, revisions.take())?;
                 self.run("UPDATE message SET is_unread = 1 WHERE id = ?", [line])?;
-                self.run(
-                    "UPDATE contact SET activity = ? WHERE key = ?",
-                    (revisions.take(), hex::encode(to.0)),
-                )
+                let sql = "UPDATE contact SET activity = ? WHERE key = ?";
+                self.run(sql, (revisions.take(), hex::encode(to.0)))
             }
-            Event::Forgotten { id, .. } => {
+            Event::Forgotten { label: id, .. } => {
                 let sql = "UPDATE message SET state = 'vacant', is_unread = 0, revision = ?
                     WHERE label = ? AND state = 'forgotten'";
                 self.run(sql, (revisions.take(), id.0.cast_signed()))

@@ -314,3 +314,24 @@ fn what_she_writes_just_after_a_restore_goes_to_nobody_whom_she_had_blocked() {
         assert!(states(&mut street, ANA, "Ben").contains(&State::Cancelled));
     }
 }
+
+#[test]
+fn a_post_that_her_backup_lacks_gets_one_line_in_its_group() {
+    let mut street = street();
+    street.know(ANA, &[BEN, CAI]);
+    let group = street.make_group(ANA, "family", &["Ben", "Cai"]);
+    street.run_s(30);
+    let backup = street.back_up(ANA);
+    [BEN, CAI].into_iter().for_each(|who| street.stop(who));
+    street.say(ANA, &group, "Come home");
+    street.run_s(5);
+    come_back(&mut street, ANA, backup);
+    street.stop(ANA);
+    (0..street.plan.region.nodes.len()).for_each(|node| street.kill_node(node));
+    street.run(harbor_client::Draft::DEFAULT_LIFETIME);
+    street.start_node(HALL);
+    street.go(ANA, HALL);
+    street.run_s(5);
+    let reports = |name| states(&mut street, ANA, name).iter().filter(|&&it| it == State::Forgotten).count();
+    assert_eq!([&*group, "Ben", "Cai"].map(reports), [1, 0, 0]);
+}

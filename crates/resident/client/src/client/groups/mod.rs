@@ -69,7 +69,7 @@ impl MessageId {
     /// The labels that the client gives to a group's messages are all this or higher.
     pub const FIRST_OF_GROUPS: Self = Self(3 << 62);
 
-    fn of_group(random: &[u8]) -> Self {
+    pub(in crate::client) fn of_group(random: &[u8]) -> Self {
         Self(u64::from_le_bytes(std::array::from_fn(|index| random[index])) | Self::FIRST_OF_GROUPS.0)
     }
 }
