@@ -41,6 +41,8 @@ struct Kept {
     next_question: Instant,
     /// While there is no way to its desk's home.
     dark_since: Option<Instant>,
+    /// A word for its caller has passed since it was listed. Only its times are still of use.
+    is_answered: bool,
 }
 
 impl Callers {
@@ -78,13 +80,22 @@ impl Apps {
             let words = words.map(|(name, sealed)| (*name, Bytes::copy_from_slice(sealed))).collect();
             let call = Untaken { words, ..call };
             match before.iter().find(|kept| kept.call == call) {
-                Some(kept) => Kept { call, ..*kept },
-                None => Kept { call, since: cx.now, next_question: cx.now + DARK_TIME, dark_since: None },
+                Some(kept) => Kept { call, is_answered: false, ..*kept },
+                None => Kept {
+                    call,
+                    since: cx.now,
+                    next_question: cx.now + DARK_TIME,
+                    dark_since: None,
+                    is_answered: false,
+                },
             }
         };
         let is_planned =
             |call: &Untaken| call.desk.home.index() < cx.routes.graph().plan().region.nodes.len();
         let calls = Vec::from_iter(calls.into_iter().filter(is_planned).take(MOST_UNTAKEN).map(kept));
+        if held.len() >= MOST_CALLERS {
+            held.retain(|_, calls| calls.iter().any(|kept| !kept.is_answered));
+        }
         if held.len() >= MOST_CALLERS {
             cx.tally.drop("too_many_untaken_calls");
         } else if !calls.is_empty() {
@@ -97,10 +108,8 @@ impl Apps {
         // A mark or a reply shows that a person has had it. An app that reads one says again what is left.
         for key in std::mem::take(&mut cx.custody.watched.words) {
             let Some(to) = cx.custody.index.get(key).map(|entry| entry.to) else { continue };
-            callers
-                .held
-                .extract_if((to, Sender([0; 8]))..=(to, Sender([u8::MAX; 8])), |_, _| true)
-                .for_each(drop);
+            let held = callers.held.range_mut((to, Sender([0; 8]))..=(to, Sender([u8::MAX; 8])));
+            held.flat_map(|(_, calls)| calls).for_each(|kept| kept.is_answered = true);
         }
         if callers.deadline().is_none_or(|at| cx.now < at) {
             return;
@@ -110,7 +119,10 @@ impl Apps {
             // The marks of one who has moved no longer pass here.
             let is_here = cx.directory.claimants(mailbox).any(|it| it.id == caller && it.at == cx.me);
             calls.retain(|kept| is_here && cx.now - kept.since < Lifetime::DEFAULT.duration());
-            calls.iter_mut().for_each(|kept| self.ask_after(cx, caller, kept));
+            calls
+                .iter_mut()
+                .filter(|kept| !kept.is_answered)
+                .for_each(|kept| self.ask_after(cx, caller, kept));
             self.desks.callers.held.extend((!calls.is_empty()).then_some(((mailbox, caller), calls)));
         }
     }
