@@ -8,4 +8,4 @@
 
 **What was considered.** A read of a hung disk would stop the node's one thread, which still passes emergencies. The mirror could give a third disk all that it keeps for a failing ward, which needs copies of copies. Neither was built.
 
-**Test.** `known_issue_a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again`.
+**Test.** `known_issue_a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again`, which plays just those two faults in the region of that seed. The whole seed shows it only as its dice fall.

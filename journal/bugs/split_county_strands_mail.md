@@ -19,4 +19,4 @@
 
 **What is left.** Two of 300 fresh seeds still never showed a message: [301405](mail_waits_where_reader_was_seen.md) and [the whole of 301582](forgetful_home_ignores_other_part.md), each with a cause of its own.
 
-The keeper never hears that a spare has been read. Its own copy goes on bouncing off the first part until it expires, and sends a further spare each time.
+The keeper never hears that a spare has been read. Its own copy goes on bouncing off the first part until it expires, and sends a further spare each time. Its terms double up to four hours, so that is some 30 crossings. It is also the only repeat of a spare that is lost, and ending it needs a new word from the shelter, so we left it. `known_issue_no_copy_goes_to_and_fro_once_a_visitor_beyond_a_split_has_her_mail` shows it.

@@ -32,9 +32,12 @@ pub fn play_open(trial: &str) {
     pass_of(trial);
 }
 
+pub fn load_open(trial: &str) -> Script {
+    Script::load(&folder().with_file_name("late").join(trial)).expect("a saved trial")
+}
+
 pub fn pass_of(trial: &str) -> Pass {
-    let verdict = Script::load(&folder().with_file_name("late").join(trial)).expect("a saved trial").play();
-    verdict.unwrap_or_else(|failure| panic!("{failure}"))
+    load_open(trial).play().unwrap_or_else(|failure| panic!("{failure}"))
 }
 
 #[test]
