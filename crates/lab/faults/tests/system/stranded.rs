@@ -43,15 +43,17 @@ pub fn pass_of(trial: &str) -> Pass {
 #[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_trial_with_many_restores_settles_in_half_a_day() {
-    let mut script = Script::load(&folder().with_file_name("late").join("21051351")).unwrap();
-    // It takes 21 to 26 hours, as the dice fall.
-    let times = [1, 2, 3, 4, 5, 6].map(|dice| {
+    let play = |dice| {
+        let mut script = load_open("21051351");
         script.settings.seed = dice;
         match script.play() {
             Ok(Pass { settled, .. }) | Err(Failure::Late { settled, .. }) => settled,
             Err(worse) => panic!("{worse}"),
         }
-    });
+    };
+    // It takes 21 to 26 hours, as the dice fall.
+    let plays = [1, 2, 3, 4, 5, 6].map(|dice| std::thread::spawn(move || play(dice)));
+    let times = plays.map(|play| play.join().expect("no dice lose a message"));
     assert!(times.iter().all(|it| it.as_secs() < 12 * 3600), "only late: all settled after {times:?}");
 }
 
