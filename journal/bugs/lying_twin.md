@@ -33,3 +33,5 @@ Two more cures were weighed later, and not built. A home could set aside what is
 
 **A second model refuted this as a proof,** since it holds only for today's envelope, and objects to another only for its bytes. Its cure is a hash lock. The envelope carries a 16-byte hash of a secret that comes from the message's key, and "taken" without that secret counts as "not mine". The app keeps the secret until the message expires, so it can prove a duplicate. The hash is fresh for each message, so it names no recipient.
 That needs new forms of the envelope and of "taken", and 16 bytes for each message. It has not been built, so the bug is open.
+
+A shorter lock was weighed last. The sender's app would add a few bytes of a hash of the bundle's id and the recipient's key, which a node checks against the key that an app has proved. That needs no secret on the reader's side. But it lets any node test a guess at the recipient, and it too changes the app's link, the store's record and both wire formats.

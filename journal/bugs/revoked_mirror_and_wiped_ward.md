@@ -1,6 +1,6 @@
 # A gateway was wiped while its mirror was being revoked
 
-**Found by** a model that [checked the mirror](../checks/mirror.md). **It is open, with a cure left to try.**
+**Found by** a model that [checked the mirror](../checks/mirror.md). **It is open.**
 
 **How it shows.** A plan revokes a gateway's mirror. The gateway loses its disk before it has that plan, and comes back with it. The only copies are then on the revoked node.
 
@@ -16,5 +16,7 @@ Until the gateway has the plan, it can have seen the same as in a story with no 
 
 **A second model refuted that argument.** A revoked disk is untrusted, and not burnt. A thief could fill stores only with copies that the ward can't check.
 Its cure is that the ward tags each copy with a MAC under a key that comes from its node key, which outlasts the wipe. After a start with an empty store it takes back, from a revoked node too, only rows with its own tag that have not expired, each once and within a mirror's share. That costs 16 bytes a copy by IP, and a narrow session with a revoked key. A thief could replay what the ward once admitted, such as a cancelled text. It has not been built.
+
+**Why we left it.** That cure takes mail from a revoked node, where the manual promises to take nothing but a plan, and it lets a thief bring back a cancelled text. It also helps only while the revoked node is honest, running and linked.
 
 **Test.** `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked`. Its control shows that a gateway which has the plan moves its copies in time.

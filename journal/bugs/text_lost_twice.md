@@ -10,6 +10,6 @@
 
 **Test.** `a_text_that_is_lost_twice_unnoticed_soon_comes_again` in `harbor-faults`, which waited 3,966 s without the fix.
 
-**What is left.** A neighbour that has heard no news of the earlier run can't tell. A loss that nothing shows looks like a closed app, and still waits for the probes.
+**What is left.** A wiped node with no duty for news [says hello again](wiped_home_unheard_at_its_start.md). A loss that nothing shows, as when a record rots, looks like a closed app, and still waits for the probes. `known_issue_a_text_that_rots_twice_at_a_home_with_only_a_radio_soon_comes_again` shows that.
 
 **Cost.** None on the air, but for the repairs that a heard hello would also have brought.

@@ -14,5 +14,5 @@
 
 **Cost.** A modem over TCP is back 1.5 s later after a fault.
 
-**Later.** A server that hung up after more than 1.5 s still cost a frame each time. Now the pause before the next opening doubles, up to a minute, while attachments end within 25 s with no frame heard or reported. `a_server_that_hangs_up_late_is_tried_ever_less_often` shows it. A TNC is then back up to a minute later.
+**Later.** A server that hung up after more than 1.5 s still cost a frame each time. Now the pause before the next opening doubles, up to a minute, while attachments end within 25 s with no frame heard or reported. `a_server_that_hangs_up_late_is_tried_ever_less_often` shows it, and fails without that. A TNC is then back up to a minute later.
 A longer probation was passed over, as a working TNC behind a server that drops idle connections would never have outlasted it.

@@ -150,6 +150,25 @@ fn a_modem_that_has_lost_its_record_keeps_what_it_has_for_emergencies() {
 }
 
 #[test]
+fn only_a_modem_that_has_lost_its_record_says_hello_again() {
+    let [sound, lost] = [324, 18].map(|allowance_s| {
+        let mut rig = Rig::pair(1, |channel| channel.duty = 0.1);
+        let (now, statement) = (rig.now, Statement { allowance: Some(secs(allowance_s)), lumps: Vec::new() });
+        rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Duty(statement));
+        let hello_bytes =
+            |rig: &mut Rig| rig.radio(0).stats(now).air_bytes.get("news").copied().unwrap_or(0);
+        let at_start = hello_bytes(&mut rig);
+        for _ in 0..720 {
+            let now = rig.now;
+            rig.radio(0).check_hearing(now);
+            rig.run(secs(5));
+        }
+        (hello_bytes(&mut rig) - at_start) / (at_start / 2)
+    });
+    assert_eq!([sound, lost], [0, 2]);
+}
+
+#[test]
 fn duty_is_kept_from_receipts_only_while_the_channel_carries_texts() {
     for others_go_on in [false, true] {
         let mut region = region(&[&[0, 1, 2]]);

@@ -258,6 +258,23 @@ fn a_text_that_is_lost_twice_while_its_origin_restarts_too_soon_comes_again() {
     assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
 }
 
+/// The text rots at Bob's home, and so does its probe. Nothing tells its origin, to whom that looks like a closed app.
+#[test]
+#[should_panic(expected = "for a later probe")]
+fn known_issue_a_text_that_rots_twice_at_a_home_with_only_a_radio_soon_comes_again() {
+    let [once, twice] = [&[200][..], &[200, HOUR_S]].map(|times_s| {
+        let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+        close(&mut story, 30, BOB);
+        story.send(60, [ANN, BOB], 4000);
+        close(&mut story, 70, ANN);
+        times_s.iter().for_each(|&at_s| story.at(at_s, Action::Corrupt(vec![NodeId(1)])));
+        story.go(HOUR_S + 120, BOB, 1);
+        shown_s(&story.play(24 * HOUR_S, &["unshown=0"]), ANN) - HOUR_S
+    });
+    assert!(once < 1800, "the control");
+    assert!(twice < 1800, "it waits {twice} s for a later probe");
+}
+
 #[test]
 #[should_panic(expected = "her receipt never comes")]
 fn known_issue_a_gateway_whose_disk_is_full_gets_its_receipts_by_radio() {
