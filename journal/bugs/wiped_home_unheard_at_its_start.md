@@ -6,10 +6,11 @@
 
 **Cause.** [An earlier fix](text_lost_twice.md) counts on the wiped node's next news. But that node has lost its record of duty too, and for an hour sends next to nothing but emergencies. The simulator has no such record.
 
-**Fix.** A modem in that state says hello again after 90 and 450 s. The second follows the first probe of an origin that has restarted, which only then knows that it has given that node mail.
+**Fix.** A modem in that state says hello again after 90 and 450 s. The second is meant to follow the first probe of an origin that has restarted, which only then knows that it has given that node mail.
 
-**Tests.** The script, `wiped_home_waits_after_origins_restart`, and `only_a_modem_that_has_lost_its_record_says_hello_again` in `harbor-radio`.
+**Tests.** The script, and `only_a_modem_that_has_lost_its_record_says_hello_again` in `harbor-radio`.
 
 **Cost.** Two short frames. A hello names no run, so an origin that heard an earlier one may repair its mail for that home again, within the share that repairs have.
 
-**What is left.** A fade of over 450 s still leaves the start unknown until the node has duty for news, an hour after it.
+**What is left.** `wiped_home_waits_after_origins_restart` is expected to fail. An origin that was off too sends one probe, and the other texts have not come within that script's 450 s. Whether the last hello then brings them has not been measured.
+A fade of over 450 s still leaves the start unknown until the node has duty for news, an hour after it.

@@ -155,8 +155,7 @@ fn only_a_modem_that_has_lost_its_record_says_hello_again() {
         let mut rig = Rig::pair(1, |channel| channel.duty = 0.1);
         let (now, statement) = (rig.now, Statement { allowance: Some(secs(allowance_s)), lumps: Vec::new() });
         rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Duty(statement));
-        let hello_bytes =
-            |rig: &mut Rig| rig.radio(0).stats(now).air_bytes.get("news").copied().unwrap_or(0);
+        let hello_bytes = |rig: &mut Rig| rig.radio(0).stats(now).air_bytes.get("news").copied().unwrap_or(0);
         let at_start = hello_bytes(&mut rig);
         for _ in 0..720 {
             let now = rig.now;

@@ -14,6 +14,8 @@ pub struct Aside {
     spare_copy_bytes: u64,
     /// Of the second copies whose wards are in reach.
     pub second_copy_bytes: u64,
+    /// Mail has been refused that might have had room without those.
+    pub are_seconds_in_the_way: bool,
     /// The rest of those copies, during an exchange.
     exchanged_bytes: u64,
     /// The store had no room for a bundle that was promised theirs.
@@ -93,6 +95,11 @@ impl<D: Disk> Custody<D> {
 
     pub fn end_exchange(&mut self) {
         self.aside.bytes -= std::mem::take(&mut self.aside.exchanged_bytes);
+    }
+
+    /// Whether second copies have kept mail out since this was last asked.
+    pub fn take_want_of_room(&mut self) -> bool {
+        std::mem::take(&mut self.aside.are_seconds_in_the_way)
     }
 
     /// Whether all that is aside must go, however empty the store is.

@@ -1,9 +1,9 @@
 //! What the fault simulator needs to check a node's accounts against a recount.
 
-use harbor_bundle::Class;
+use harbor_bundle::{Class, Standing};
 use harbor_store::{Disk, Key};
 
-use super::{Custody, Place, Sender};
+use super::{Claim, Custody, Place, Sender};
 
 #[derive(Debug, Default)]
 pub struct Books {
@@ -49,6 +49,7 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn note_quota_refusal(&mut self, sender: Sender, class: Class, wanted_bytes: u64) {
+        self.note_want_of_room(Claim::of(class.kind(), Standing::Fresh), wanted_bytes);
         let Some(mut refusals) = self.refusals.take() else { return };
         let (mut spare_bytes, mut senders_bytes) = (self.copy_bytes() - self.aside.last_copy_bytes(), 0);
         for key in (0..self.index.end() as u32).map(Key) {

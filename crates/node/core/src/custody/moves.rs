@@ -50,7 +50,9 @@ impl<D: Disk> Custody<D> {
             return self.merge(key, held, &bundle.route);
         }
         if !self.can_take(&bundle, can_leave) {
-            self.make_room_for_refused(bundle.envelope.sealed.len() as u64);
+            let bytes = bundle.envelope.sealed.len() as u64;
+            self.note_want_of_room(Claim::of(bundle.envelope.kind, bundle.route.standing), bytes);
+            self.make_room_for_refused(bytes);
             return None;
         }
         if exemption != Exemption::WaitsForAir && self.passes_alone(bundle.envelope.sealed.len() as u64) {

@@ -342,6 +342,14 @@ impl<D: Disk> Custody<D> {
         file_bytes + self.quota_bytes / 100 * BESIDE_PASSING_FILE_PERCENT
     }
 
+    /// For mail that has been refused. Shares bind only in a crowded store, so the copies may be the cause of that too.
+    pub(super) fn note_want_of_room(&mut self, claim: Claim, sealed_bytes: u64) {
+        let seconds_bytes = self.aside.second_copy_bytes;
+        self.aside.are_seconds_in_the_way |= seconds_bytes * 100 >= self.quota_bytes * SLIGHT_PERCENT
+            && self.percent_full_with(sealed_bytes) >= CROWDED_PERCENT
+            && self.percent_full_without(seconds_bytes, sealed_bytes) < claim.full_percent();
+    }
+
     /// An idle store leaves some waste for good, which may be all that keeps a file out. Its bringer will try again.
     pub(super) fn make_room_for_refused(&mut self, sealed_bytes: u64) {
         if is_file(sealed_bytes) && !self.is_nearly_full() {

@@ -34,6 +34,9 @@ const SLICE: usize = 1024;
 /// Once the store is this full, third copies give way, and wards are asked to move the rest. Texts are refused only later.
 const FULLEST_PERCENT: u64 = 70;
 
+/// So long after second copies have kept mail out, wards are asked to move them. Its sender is told to try again sooner.
+const WANT_LASTS: Duration = Duration::from_secs(600);
+
 pub struct Guardian {
     copies: Copies,
     wards: BTreeMap<NodeId, Ward>,
@@ -41,6 +44,7 @@ pub struct Guardian {
     next_clearing: Instant,
     takes_files_from: Instant,
     is_crowded: bool,
+    wants_room_until: Instant,
 }
 
 struct Ward {
@@ -66,8 +70,8 @@ struct Successor {
 
 impl Guardian {
     pub fn new(copies: Copies) -> Self {
-        let (wards, next_clearing, takes_files_from, is_crowded) = Default::default();
-        Self { copies, wards, next_clearing, takes_files_from, is_crowded }
+        let (wards, next_clearing, takes_files_from, is_crowded, wants_room_until) = Default::default();
+        Self { copies, wards, next_clearing, takes_files_from, is_crowded, wants_room_until }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -152,9 +156,13 @@ impl Guardian {
     }
 
     /// The wards hear of a change at once. It lasts until there is room for new copies again.
-    fn review_crowding<D: Disk>(&mut self, cx: &Context<D>) {
+    fn review_crowding<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if cx.custody.take_want_of_room() {
+            self.wants_room_until = cx.now + WANT_LASTS;
+        }
         let limit_bytes = limit_bytes(cx, &self.copies) / 10 * if self.is_crowded { 9 } else { 10 };
-        let is_crowded = self.copies.bytes() - self.shared_bytes(true) > limit_bytes;
+        let is_crowded =
+            self.copies.bytes() - self.shared_bytes(true) > limit_bytes || cx.now < self.wants_room_until;
         if std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded {
             self.wards.values_mut().filter(|ward| ward.is_reached).for_each(|ward| ward.peer.meet());
         }

@@ -304,6 +304,25 @@ fn copies_leave_a_crowded_mirror_only_once_another_node_has_them() {
 }
 
 #[test]
+fn copies_that_keep_a_file_out_of_their_mirror_move_to_a_node_with_room() {
+    for sender_at in [1, 2] {
+        let rig = Rig::new(region(&[64, 1, 64], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+        let faults = |rig: &mut Rig| {
+            let (cai, dan) = (rig.resident(sender_at), rig.resident(1));
+            rig.detach(dan);
+            if rig.send(cai, dan, Class::Bulk, 400_000).is_err() {
+                rig.run_s(300);
+                rig.send(cai, dan, Class::Bulk, 400_000).unwrap();
+            }
+            rig.run_s(60);
+            assert_eq!(rig.status(1).in_mailboxes, 1, "from node {sender_at}");
+            rig.wipe(0);
+        };
+        assert_eq!(lost(rig, 5, faults), 0);
+    }
+}
+
+#[test]
 fn copies_make_room_for_an_emergency_at_a_mirror_whose_quota_is_cut() {
     let faults = |rig: &mut Rig| {
         fill_mirror(rig);
