@@ -322,15 +322,32 @@ fn copies_that_keep_a_file_out_of_their_mirror_move_to_a_node_with_room() {
     }
 }
 
+fn fill_mirror_and_set_its_quota(rig: &mut Rig, mib: u32) {
+    fill_mirror(rig);
+    rig.plan = Arc::new(Plan::with_seeded_keys(region(&[64, mib], &[(0, 1, WIFI)]), 1).0);
+    for node in 0..2 {
+        rig.give(node, Input::Plan(rig.plan.clone(), Arc::new(Atlas::new(&rig.plan)), Vec::new()));
+    }
+    rig.run_s(30);
+}
+
+#[test]
+#[should_panic(expected = "saved texts are lost")]
+fn known_issue_mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut() {
+    let [kept, cut] = [2, 1].map(|mib| {
+        lost(Rig::line(&[64, 2]), 14, |rig| {
+            fill_mirror_and_set_its_quota(rig, mib);
+            rig.wipe(0);
+        })
+    });
+    assert_eq!(kept, 0, "the control");
+    assert_eq!(cut, 0, "saved texts are lost");
+}
+
 #[test]
 fn copies_make_room_for_an_emergency_at_a_mirror_whose_quota_is_cut() {
     let faults = |rig: &mut Rig| {
-        fill_mirror(rig);
-        rig.plan = Arc::new(Plan::with_seeded_keys(region(&[64, 1], &[(0, 1, WIFI)]), 1).0);
-        for node in 0..2 {
-            rig.give(node, Input::Plan(rig.plan.clone(), Arc::new(Atlas::new(&rig.plan)), Vec::new()));
-        }
-        rig.run_s(30);
+        fill_mirror_and_set_its_quota(rig, 1);
         let (cai, dan) = (rig.resident(1), rig.resident(1));
         rig.detach(dan);
         let call = rig.send(cai, dan, Class::Emergency, 200).unwrap();
