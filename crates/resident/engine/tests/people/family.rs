@@ -351,6 +351,16 @@ fn while_he_has_erased_a_need_his_others_stand_once_for_a_restored_reader() {
 
 #[test]
 fn an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
+    put_back_ends_no_need(None);
+}
+
+#[test]
+#[should_panic(expected = "it has ended")]
+fn known_issue_an_app_that_is_put_back_unnoticed_at_another_gateway_ends_no_forgotten_need() {
+    put_back_ends_no_need(Some(crate::county::QUAY));
+}
+
+fn put_back_ends_no_need(elsewhere: Option<usize>) {
     let mut street = relatives();
     street.send_item(BEN, "Ana", NEED, "water");
     street.stop(BEN);
@@ -367,7 +377,7 @@ fn an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
     for it in tables.split(' ') {
         street.run_sql(BEN, &format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it}"));
     }
-    street.start(BEN);
+    street.go(BEN, elsewhere.unwrap_or(street.apps[BEN].home));
     ["Hello", "Are you there?"].into_iter().for_each(|words| _ = street.say(BEN, "Ana", words));
     restore_ana(&mut street, backup);
     street.send_item(BEN, "Ana", SAFE, "");
