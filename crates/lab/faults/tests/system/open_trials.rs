@@ -128,3 +128,10 @@ fn questions_after_a_call_grow_rarer_though_each_is_answered() {
     let most = holdings_of("800899", 12 * 3600).arrivals.into_values().max().unwrap_or(0);
     assert!(most <= 40, "a bundle came to one node {most} times");
 }
+
+/// Her county is destroyed, and so is the one node of its only neighbour that stood in for it.
+#[test]
+#[should_panic(expected = "was never shown")]
+fn known_issue_mail_finds_an_evacuee_whose_county_has_gone_with_all_its_heirs() {
+    play_open("820093");
+}
