@@ -127,11 +127,17 @@ fn signing_keeps_the_relay_of_a_foreign_link_until_the_link_goes() -> Result<()>
         let kept = office.read(end)?;
         ensure!(kept.contains(foreign) && kept.contains(dial), kept);
     }
+    office.write("region.toml", &format!("{unlinked}{link}").replace("'up'", "'dish'"))?;
+    office.sign()?;
+    for end in &ends {
+        let renamed = office.read(end)?;
+        ensure!([foreign, dial].iter().all(|it| renamed.contains(&it.replace("up", "dish"))), renamed);
+    }
     office.write("region.toml", &unlinked)?;
     office.run("region sign region.toml deploy --allow-unreachable --renumber")?;
     for end in &ends {
         let left = office.read(end)?;
-        ensure!(!left.contains("\"up\"") && !left.contains("[dial]"), left);
+        ensure!(!left.contains("\"dish\"") && !left.contains("[dial]"), left);
     }
     Ok(())
 }

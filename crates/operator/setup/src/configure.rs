@@ -4,7 +4,7 @@ use std::path::Path;
 
 use harbor_config::{self as config, Config, Listen};
 use harbor_region::input::{self, Value};
-use harbor_region::{Modem, NodeId, Plan, Site};
+use harbor_region::{Link, LinkId, Modem, NodeId, Plan, Site, same_link};
 
 pub(crate) const PLAN_FILE: &str = "region.plan";
 pub(crate) const KEY_FILE: &str = "node.key";
@@ -32,9 +32,21 @@ pub(crate) fn configure(plan: &Plan, node: NodeId) -> Config {
 
 /// Takes from the node's earlier file what no region file can state: where its mail is, and which of its links have
 /// another make of bundle node in the middle. A misspelt key elsewhere in that file costs neither.
-pub(crate) fn keep_own_settings(config: &mut Config, earlier: &Path, plan: &Plan, node: NodeId) {
-    let links = plan.region.links.iter().filter(|link| [link.a, link.b].contains(&node));
-    let links = Vec::from_iter(links.map(|link| link.name.as_str()));
+/// `former` are the links of the plan that it was written for, as one may have been renamed since.
+pub(crate) fn keep_own_settings(
+    config: &mut Config,
+    earlier: &Path,
+    former: &[Link],
+    plan: &Plan,
+    node: NodeId,
+) {
+    let links = &plan.region.links;
+    let name_now = |name: &str| {
+        let named =
+            |links: &[Link]| (0..).map(LinkId).zip(links).find(|(_, it)| it.name == name).map(|it| it.0);
+        let link = &links[named(former).map_or(named(links), |id| same_link(id, former, links))?.index()];
+        [link.a, link.b].contains(&node).then(|| link.name.clone())
+    };
     let keep = |text: &str| {
         let text = input::plain_spaces(text);
         let file = Value::from_toml(&text)?;
@@ -42,10 +54,10 @@ pub(crate) fn keep_own_settings(config: &mut Config, earlier: &Path, plan: &Plan
         if let Some(data) = fields.get("data") {
             config.data = data.text()?.into();
         }
-        for link in fields.each("foreign", Value::text)?.into_iter().filter(|it| links.contains(it)) {
-            if let Some(relay) = fields.require("dial")?.fields()?.get(link) {
-                config.dial.insert(link.into(), relay.text()?.into());
-                config.foreign.push(link.into());
+        for link in fields.each("foreign", Value::text)? {
+            if let Some((name, relay)) = name_now(link).zip(fields.require("dial")?.fields()?.get(link)) {
+                config.dial.insert(name.clone(), relay.text()?.into());
+                config.foreign.push(name);
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use harbor_region::{NodeId, Plan};
+use harbor_region::{Link, NodeId, Plan};
 
 use super::{Deployment, NewKeys, node_keys, write_private};
 use crate::configure::{PLAN_FILE, configure, keep_own_settings};
@@ -39,6 +39,8 @@ impl Deployment {
             Vec::from_iter(plan.region.node_ids().filter(|&id| !plan.region.is_guest(id))),
             OnceLock::<PathBuf>::new(),
         );
+        let former =
+            self.signed_here.as_ref().or(self.latest.as_ref()).map_or(&[][..], |it| &it.region.links);
         let is_shared = nodes.len() * signed.len() > MOST_COPIED_BYTES;
         for_each_at_once(&nodes, |id| {
             let folder = self.node_folder(&plan.region.node(id).name);
@@ -54,14 +56,14 @@ impl Deployment {
                 write_private(&path, signed)?;
                 first.get_or_init(|| path);
             }
-            write_settings(&folder, plan, id)
+            write_settings(&folder, former, plan, id)
         })
     }
 }
 
-fn write_settings(folder: &Path, plan: &Plan, id: NodeId) -> anyhow::Result<()> {
+fn write_settings(folder: &Path, former: &[Link], plan: &Plan, id: NodeId) -> anyhow::Result<()> {
     let (path, unit, mut config) = (folder.join(CONFIG_FILE), folder.join(UNIT_FILE), configure(plan, id));
-    keep_own_settings(&mut config, &path, plan, id);
+    keep_own_settings(&mut config, &path, former, plan, id);
     write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
     if fs::read_to_string(&unit).is_ok_and(|old| old == UNIT) { Ok(()) } else { write_private(&unit, UNIT) }
 }
