@@ -87,7 +87,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
 | `repair_circles_three_gateways` | Untested | | In one trial with a restore, a file's repair went round three gateways for minutes. |
-| `only_device_steps_back` | Open | `known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | An app that is put back unnoticed after a restore steps back as if for another device, and takes no mail until its resident acts. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `only_device_steps_back` | Open | `known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | It is [fixed for laptops](bugs/steps_back_for_forgotten_life.md). A browser has nothing that marks its machine and that a copy would lack. |
 | `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. A second reader, which is a model, failed to refute [the proof](bugs/same_site_empties_both_workers.md). |
 | `chromium_drops_worker_on_full_disk` | Limit | | The browser runs none of the product's code. Its expected failure was not put back. |
 | `a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Open | `known_issue_a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Outside Chromium, **Use it here** can't take over from a suspended tab, which must be closed by hand. |
