@@ -42,6 +42,6 @@ Any of her county's gateways can write to her, so only her home's is trusted wit
 
 **Tests.** `whoever_works_alone_on_either_side_of_the_border_has_every_open_call_and_no_closed_one` plays seeded shifts with restores and power cuts.
 
-**Cost.** One more text across the border for each change that she makes, and its acknowledgement. One to her for each change to a taken call of her desk, whether she is on shift or not. A gateway of 0.5.0 leaves her letters unanswered until they expire, and an app of 0.5.0 declines the gateway's.
+**Cost.** One more text across the border for each change that she makes, and its acknowledgement. One to her for each change to a taken call of her desk, whether she is on shift or not, [unless a radio is on the way](bugs/absent_desk_abroad_fills_border_radio.md). A gateway of 0.5.0 leaves her letters unanswered until they expire, and an app of 0.5.0 declines the gateway's.
 
 **What is left.** An untaken call of over 399 bytes crosses as a text.

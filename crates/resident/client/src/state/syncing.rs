@@ -8,6 +8,8 @@ use harbor_calls::{Digest, Name};
 /// None of this outlasts a restart, after which the whole table is looked at again.
 #[derive(Default)]
 pub struct Syncing {
+    /// The gateway that last wrote to this dispatcher abroad, unless that is her home. It is told all that her home is.
+    pub stand_in: Option<harbor_region::NodeId>,
     /// The gateway has answered the latest list of our calls.
     pub is_even: bool,
     /// Since it started, this app has listed its calls from abroad.

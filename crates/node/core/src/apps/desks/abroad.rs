@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{Bundle, BundleId, Envelope, Instant, Kind, Lifetime, Mailbox};
 use harbor_calls::letter::{ACKNOWLEDGEMENT, FromHome, News, Seal, ToHome, heading};
 use harbor_calls::{Call, DESKS_TIME, Digest, Extent, MOST_LISTED, Name, Row, Source, Stop};
@@ -34,6 +35,8 @@ pub struct Abroad {
 #[derive(Default)]
 struct Dispatcher {
     was_abroad: bool,
+    /// Her app has listed its calls since the last look.
+    is_asking: bool,
     /// The calls that she has, or that are on their way to her.
     has: BTreeMap<Name, Copy>,
     heard: BTreeSet<[u8; 16]>,
@@ -43,7 +46,7 @@ struct Dispatcher {
 struct Copy {
     /// Of its content, if that is known.
     digest: Option<Digest>,
-    /// The table's own digest when the two were last compared.
+    /// That of whatever is worth a letter, when the two were last compared.
     compared: Option<Digest>,
     /// The latest letter. The next takes its place if it has yet to leave.
     letter: Option<BundleId>,
@@ -59,10 +62,11 @@ impl Dispatcher {
 }
 
 /// One that needs a person goes only once it has run out of desks here, as it would else come as new long after its close.
-fn is_for(entry: &Entry, desk: &Desk) -> bool {
+/// Nobody waits for any other, and she may be off shift, so that goes only if it `may_send_taken`.
+fn is_for(entry: &Entry, desk: &Desk, may_send_taken: bool) -> bool {
     match entry.need {
         Some(_) => entry.call().is_for_anyone,
-        None => entry.is_open && entry.call().shown_at.contains(&desk.home),
+        None => may_send_taken && entry.is_open && entry.call().shown_at.contains(&desk.home),
     }
 }
 
@@ -113,8 +117,10 @@ impl Desks {
             her.was_abroad = true;
             her.has.retain(|&name, _| self.table.exactly(name).is_some());
             let is_keeper = cx.routes.keeper(cx.now, desk.home).is_none_or(|keeper| keeper == cx.me);
+            let is_cheap = cx.routes.outlook(cx.now, place_of(cx, desk).gateway) == Outlook::Fast;
+            let may_send_taken = std::mem::take(&mut her.is_asking) || is_cheap;
             for (name, entry) in self.table.iter() {
-                if !(her.has.contains_key(&name) || is_keeper && is_for(entry, desk)) {
+                if !(her.has.contains_key(&name) || is_keeper && is_for(entry, desk, may_send_taken)) {
                     continue;
                 }
                 // Only one from the disk rests for longer, and it may have been closed since.
@@ -125,7 +131,12 @@ impl Desks {
                 let copy = her.has.entry(name).or_default();
                 copy.repeat = copy.repeat.filter(|_| entry.need.is_some());
                 let repeat = copy.repeat.filter(|&(at, _)| at <= cx.now);
-                let is_behind = copy.compared.replace(entry.digest) != Some(entry.digest)
+                // By air, replies wait for the next word or mark, or until she writes.
+                let digest = match is_cheap {
+                    true => entry.digest,
+                    false => Call { words: entry.call().words.clone(), ..Call::default() }.digest(),
+                };
+                let is_behind = copy.compared.replace(digest) != Some(digest)
                     && copy.digest != Some(entry.call().content().digest());
                 if is_behind || repeat.is_some() {
                     if let Some((key, _)) = copy.letter.and_then(|id| cx.custody.find(id, |_| true)) {
@@ -192,6 +203,7 @@ impl Desks {
     /// An open call that she doesn't list is one that she has lost, or has yet to get.
     fn hear_list(&mut self, desk: &Desk, listed: Vec<(Name, Digest)>) {
         let her = self.abroad.dispatchers.entry(desk.key).or_default();
+        her.is_asking = true;
         let open = her.has.keys().filter(|&&name| self.table.exactly(name).is_some_and(|it| it.is_open));
         Vec::from_iter(open.copied()).into_iter().for_each(|name| her.note(name, None));
         for (name, digest) in listed.into_iter().take(MOST_LISTED) {

@@ -187,12 +187,14 @@ impl<S: Storage> Client<S> {
     }
 
     fn write_home(&mut self, now: Instant, news: News) {
-        let home = self.own_desk();
-        let Some(seal) = self.seal_with(home) else { return };
-        let proof = self.random.draw().tag(b"proof", &[]);
-        let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &ToHome { proof, news });
-        let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
-        self.send_until(now, proof, envelope, None);
+        let mut letter = ToHome { proof: [0; 16], news };
+        for home in [Some(self.own_desk()), self.calls.sync.stand_in].into_iter().flatten() {
+            let Some(seal) = self.seal_with(home) else { continue };
+            letter.proof = self.random.draw().tag(b"proof", &[]);
+            let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &letter);
+            let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
+            self.send_until(now, letter.proof, envelope, None);
+        }
     }
 
     /// Any gateway of her county may write. Only that of her home is trusted as one that she is attached to would be.
@@ -200,7 +202,19 @@ impl<S: Storage> Client<S> {
         let &[_, _, high, low] = whole.first_chunk().ok_or(Discard::Malformed)?;
         let gateway = NodeId::numbered(u16::from_be_bytes([high, low]));
         let letter = self.seal_with(gateway).filter(|_| self.is_dispatcher()).and_then(|it| it.open(whole));
-        let (FromHome { name, call, .. }, plan) = letter.zip(self.plan.clone()).ok_or(Discard::Unopened)?;
+        let (FromHome { name, mut call, .. }, plan) =
+            letter.zip(self.plan.clone()).ok_or(Discard::Unopened)?;
+        self.calls.sync.stand_in = Some(gateway).filter(|&gateway| gateway != self.own_desk());
+        // No plan crosses a border, so hers may lack whoever has taken or closed a word. It must not come as new for that.
+        for (word, credible) in Call::default().screen(call.clone(), &plan, Source::OwnGateway).words {
+            let is_settled = call.words[&word].marks().mark() != Mark::New;
+            if is_settled && credible.marks().mark() == Mark::New && self.kept_word(word)?.is_none() {
+                call.words.remove(&word);
+            }
+        }
+        if call.words.is_empty() {
+            return Ok(());
+        }
         // Letters that have waited for her come together, and a later one may settle a word.
         for (&name, word) in call.words.iter().filter(|(_, word)| word.mark(&plan) == Mark::New) {
             if let Some(opened) = self.open_word(name, word)
@@ -211,11 +225,12 @@ impl<S: Storage> Client<S> {
                 self.calls.sync.doubted.insert(name, Doubted { sent, answer, until, is_from_afar: true });
             }
         }
-        if gateway == self.own_desk() {
-            return Ok(self.hear_part(now, None, name, Row { part: call, extent: Extent::Whole })?);
+        let mut part = call.clone();
+        if gateway != self.own_desk() {
+            part = self.kept(self.call_for(name, None)?)?.call.screen(part, &plan, Source::OtherGateway);
         }
-        let part = self.kept(self.call_for(name, None)?)?.call.screen(call, &plan, Source::OtherGateway);
-        Ok(self.join_part(now, name, part)?)
+        self.join_part(now, name, part)?;
+        Ok(self.answer_part(now, None, name, Row { part: call, extent: Extent::Whole })?)
     }
 
     /// To a dispatcher, or else to her own home's gateway.
@@ -239,15 +254,13 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    pub(super) fn hear_part(
-        &mut self,
-        now: Instant,
-        from: Option<&Desk>,
-        name: Name,
-        row: Row,
-    ) -> Result<(), Error> {
+    pub(super) fn hear_part(&mut self, now: Instant, from: &Desk, name: Name, row: Row) -> Result<(), Error> {
+        self.join_part(now, name, row.part.clone())?;
+        self.answer_part(now, Some(from), name, row)
+    }
+
+    fn answer_part(&mut self, now: Instant, from: Option<&Desk>, name: Name, row: Row) -> Result<(), Error> {
         let (Row { part: theirs, extent }, Some(plan)) = (row, self.plan.clone()) else { return Ok(()) };
-        self.join_part(now, name, theirs.clone())?;
         let Kept { name, call, .. } = self.kept(self.call_for(name, None)?)?;
         let ours = call.content();
         match extent {

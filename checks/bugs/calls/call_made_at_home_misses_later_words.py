@@ -1,0 +1,30 @@
+"""Ana calls at her own gateway, and Bea takes the call. Ana gets to a shelter in Hill, which has a treaty and a desk, and calls again to say that they have left.
+Right: Bea, who has the open call, gets those words. Only Hill's desk does. (CONTROL: she writes them in the call's thread.)"""
+
+import time
+
+from apps import app, lines, resident
+from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from reports_rig import county
+from rig import CONTROL, finish, until
+
+county("bay", "quay", 0), county("hill", "depot", 1)
+appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
+treaty("bay", "hill", "--link", "quay", "depot")
+take_plan("bay", "bea"), take_plan("hill", "hal"), resident("ana", "quay", "bay")
+start("quay", 0, "bay"), start("depot", 1, "hill")
+Wifi("bea", 0), Wifi("hal", 1), run("bea"), run("hal")
+wifi = Wifi("ana", 0)
+run("ana")
+app("ana", "call", "We are on the roof")
+app("bea", "mark", "taken", lines("bea", "calls")[0]["id"]), time.sleep(3)
+wifi.join(1)
+assert until(lambda: status("ana")["host"], 60)
+time.sleep(5)
+WORDS = "We have left the roof"
+app("ana", *(["send", "--to", "Emergency call"] if CONTROL else ["call"]), WORDS)
+finish(
+    until(lambda: time.sleep(1) or WORDS in calls("bea"), 30),
+    "Bea gets the later words of the call that she has",
+    f"she has {calls('bea')}, and Hal {calls('hal')}",
+)

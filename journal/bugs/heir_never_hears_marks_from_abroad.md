@@ -1,0 +1,13 @@
+# A dead home's heir never heard the marks of a dispatcher abroad
+
+**Found by** a tester, which is a model, on real processes. It was a gap in [letters between a dispatcher abroad and her home's gateway](../dispatchers-abroad.md).
+
+**How it showed.** Her home had died. Its heir kept a call that she had taken as needing a person, and a newly listed colleague got it as new.
+
+**Cause.** She wrote only to her home, and its heir can't open that.
+
+**What was built.** She also writes to the gateway that last wrote to her, if that is another. Her app knows it only until it stops. She answers that gateway's letter with whatever it lacks, as it may come after her mark.
+
+**It is still open.** The script fails as before, so that is not the whole cause. Whether the heir writes to her at all in that story has not been traced.
+
+**Test.** The script of this name, which is expected to fail.
