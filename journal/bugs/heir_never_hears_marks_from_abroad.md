@@ -8,6 +8,8 @@
 
 **What was built.** She also writes to the gateway that last wrote to her, if that is another. Her app knows it only until it stops. She answers that gateway's letter with whatever it lacks, as it may come after her mark.
 
-**It is still open.** The script fails as before, so that is not the whole cause. Whether the heir writes to her at all in that story has not been traced.
+**It is still open.** The script fails as before, so that is not the whole cause. Some 10 s after the home's death the heir had sent her no letter, and still had mail queued for the home. So it most likely did not yet count itself her keeper. No test shows that what was built helps.
+
+**What is left to try.** Let the heir write as soon as the home has left its island (`has_left_island`), straight to her shelter.
 
 **Test.** The script of this name, which is expected to fail.
