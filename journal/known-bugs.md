@@ -5,7 +5,6 @@ A model gathered 99 faults from the journal, the docs and the tests, and ran not
 | state | meaning |
 | --- | --- |
 | Open | Its test shows it, and is expected to fail |
-| Untested | It is open, not yet reproduced, and has no test |
 | Not reproduced | The row says what was tried |
 | Fixed | Its test passes. A fault in the docs has none |
 | Limit | [The limits](../docs/limits.md) have a proof that no program can do better, which the first model failed to refute |
@@ -86,7 +85,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `bulk_never_reaches_radio` | Fixed | `a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | [Its own file](bugs/bulk_never_reaches_radio.md) has the cause. |
 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
-| `repair_circles_three_gateways` | Untested | | In one trial with a restore, a file's repair went round three gateways for minutes. |
+| `repair_circles_three_gateways` | Open | `known_issue_mail_that_waits_for_duty_does_not_go_round_its_gateways` | Mail that waits for duty can pass among a channel's gateways every 15 s, which costs writes and no air. |
 | `only_device_steps_back` | Open | `known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | It is [fixed for laptops](bugs/steps_back_for_forgotten_life.md). A browser has nothing that marks its machine and that a copy would lack. |
 | `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. A second reader, which is a model, failed to refute [the proof](bugs/same_site_empties_both_workers.md). |
 | `chromium_drops_worker_on_full_disk` | Limit | | The browser runs none of the product's code. Its expected failure was not put back. |
