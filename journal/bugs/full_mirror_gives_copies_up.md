@@ -12,12 +12,12 @@
 
 **What failed.** We first left a tenth of the store uncounted, as for a silent ward. Receipts then filled the room that texts need to pass a full store, which `texts_pass_a_store_that_absent_peoples_receipts_have_filled_too` showed.
 
-A tester, which is a model, then found that files stop at 65% and so never made a mirror crowded: it refused photos for as long as the ward's mail waited, beside an empty node. It is now also crowded for ten minutes after it has refused mail that its second copies may have kept out. `wards_copies_shut_out_mirrors_photos` shows that. The first such photo is still refused, with a time to try again.
+A tester, which is a model, then found that files, which then stopped at 65%, never made a mirror crowded: it refused photos for as long as the ward's mail waited, beside an empty node. It is now also crowded for ten minutes after it has refused mail that its second copies may have kept out. `wards_copies_shut_out_mirrors_photos` shows that. The first such photo is still refused, with a time to try again.
 
 **What was passed over.** Keeping only texts, or only a fixed tenth of the store, would have passed the test and left the loss for all beyond that.
 
 **Tests.** `mail_outlives_its_gateways_disk_though_its_only_mirror_has_filled` in `harbor-node`, and the others of a crowded mirror in `one_disk.rs`.
 
-**Cost.** A mirror whose wards have no other holder refuses its own residents sooner. At worst copies take 63% of its store, which leaves 12% for its own texts. Copies of files take up to 57%, which leaves 8% for its own files. Each letter to a ward has one more byte. A ward of 0.5.0 doesn't move its copies.
+**Cost.** A mirror whose wards have no other holder refuses its own residents sooner. At worst copies take 63% of its store, which leaves 12% for its own texts. Copies of files take up to 57%, which leaves 13% for its own files. Each letter to a ward has one more byte. A ward of 0.5.0 doesn't move its copies.
 
 **What is left.** Second copies still give way where an emergency would otherwise find no room, as after a plan has cut the quota, and on a disk that is really full, which takes no write until they do. The ward then has no mirror with room, and turns to its second folder. `known_issue_mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut` shows the loss that can follow.

@@ -11,9 +11,9 @@ use super::{Claim, Custody, Exemption, Pages, Record};
 /// which are of the room that is really free.
 const UNCOUNTED_PERCENTS: [u64; 2] = [20, 10];
 
-/// The second copies of wards in reach let bulk go on to 65%. They count in full against all else, as what passes a full
+/// The second copies of wards in reach let bulk go on to 70%. They count in full against all else, as what passes a full
 /// store needs the room above texts.
-const UNCOUNTED_SECONDS_PERCENT: u64 = 10;
+const UNCOUNTED_SECONDS_PERCENT: u64 = 15;
 
 /// The bundles that have come from another node's custody, which no longer keeps them.
 pub struct Inherited {
