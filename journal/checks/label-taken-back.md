@@ -1,4 +1,4 @@
-# The checker asked for labels that no clock could give
+# A label that a clock has taken back, and two excuses that were undone
 
 ## A label that a clock has taken back
 
@@ -12,11 +12,11 @@ The rule now excuses a withdrawal only if the label came in time, a backward ste
 
 In seeds 700675 and 800728 a restored app had no gateway, so only its device's clock could tell of the time since the backup. In the first that clock was 90 s slow at the send, and the app waits for such a lag, as putting it right is no sign that time has passed. In the second it was put back an hour after the restore. The checker allowed only for steps between the send and the restore.
 
-It now also allows for a lag at the send, and for steps back until the expiry. That holds only until the app has a gateway, and never for longer than the restore can have hidden. Seed 700519, whose app has one, [still fails](../bugs/restore_and_two_clocks_delay_expiry.md).
+We made it allow for those too. A second model ruled that eased: a wrong clock may give an early label, so one on time is possible, at least for a lag of 90 s. It was undone, and both seeds are [an open bug](../bugs/restore_and_two_clocks_delay_expiry.md), as is 801141.
 
 ## A link that a lossy spell has stalled
 
-In seed 701013 a link lost 80% of its packets until the calm, and came up 88 s after that. The simulated link holds all its connections behind a packet whose timer has doubled to 107 s. The check of waits now counts a link as sound from 120 s after such a spell.
+In seed 701013 a link lost 80% of its packets until the calm, and came up 88 s after that. The simulated link holds all its connections behind a packet whose timer has doubled to 107 s. We made the check of waits count a link as sound only from 120 s after such a spell. The second model ruled that eased too, as it excused every spell however mild. It was undone, and the seed is expected to fail.
 
 ## A post that one life stopped
 

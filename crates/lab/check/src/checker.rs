@@ -1,6 +1,5 @@
 //! Takes a history's events, and reaches the verdict.
 
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ pub struct Options {
     /// These residents' apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
     pub untold: Vec<ResidentId>,
     /// When a resident's device has its clock set, and by how many seconds. Their app may then call a message overdue early,
-    /// and a step back hides that much of a backup's age. While the app has no gateway, so does a lag at the send, or a later step.
+    /// and a step back hides that much of a backup's age.
     pub clock_steps: Vec<(Duration, ResidentId, i64)>,
     /// The scenario may end while a call has no way to a desk, or even to a node. It is then only unshown.
     pub calls_may_wait: bool,
@@ -202,21 +201,16 @@ impl<'a> Checker<'a> {
 
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
-        let restored_at = restored.unwrap_or(0);
-        let own = || self.options.clock_steps.iter().filter(|step| step.1 == entry.from);
-        let put_back = |span: RangeInclusive<Micros>| -> i64 {
-            own().filter(|step| span.contains(&micros(step.0))).map(|step| -step.2.min(0)).sum()
-        };
-        let unseen = |by_s: i64| {
-            micros(Duration::from_secs(by_s.unsigned_abs())).min(restored_at.saturating_sub(entry.sent))
-        };
-        // With no gateway to prove the time that a restore has hidden, only the device's clock can tell of it.
-        let lag_s = -own().filter(|step| micros(step.0) < entry.sent).map(|step| step.2).sum::<i64>().min(0);
-        let alone = unseen(lag_s + put_back(entry.sent..=entry.expiry.max(restored_at)));
-        let attached_at = self.ledger.presence.next_attached(entry.from, restored_at);
+        let before_restore = entry.sent..=restored.unwrap_or(0);
+        let steps = self.options.clock_steps.iter();
+        let put_back: Micros = steps
+            .filter(|&&(at, who, shift_s)| {
+                who == entry.from && shift_s < 0 && before_restore.contains(&micros(at))
+            })
+            .map(|(.., shift_s)| micros(Duration::from_secs(shift_s.unsigned_abs())))
+            .sum();
         SenderRules {
-            unseen: unseen(put_back(entry.sent..=restored_at))
-                .max(alone.min(attached_at.saturating_sub(entry.expiry))),
+            unseen: put_back.min(before_restore.end().saturating_sub(entry.sent)),
             running_since: self.ledger.running_since(entry.from),
             stores_fill: self.options.full_stores,
             is_untold: self.options.untold.contains(&entry.from),

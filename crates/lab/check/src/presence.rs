@@ -31,7 +31,7 @@ impl Presence {
         last_left.map_or(0, |&(at, _)| self.next_attached(who, at))
     }
 
-    pub fn next_attached(&self, who: ResidentId, from: Micros) -> Micros {
+    fn next_attached(&self, who: ResidentId, from: Micros) -> Micros {
         let moves = self.0.get(&who).map_or(&[][..], Vec::as_slice);
         let (past, later) = moves.split_at(moves.partition_point(|&(at, _)| at <= from));
         if past.last().is_none_or(|&(_, is_attached)| is_attached) {

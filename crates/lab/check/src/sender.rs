@@ -20,7 +20,7 @@ pub(crate) enum Answer {
 }
 
 pub(crate) struct SenderRules {
-    /// What a restore and a wrong clock have together hidden of the message's age.
+    /// What a clock that was put back before a restore has hidden of the message's age.
     pub unseen: Micros,
     pub running_since: Micros,
     pub stores_fill: bool,

@@ -7,9 +7,6 @@ use std::time::Duration;
 use harbor_region::{LinkId, NodeId, Region};
 use harbor_scenario::{Action, DiskState, Step};
 
-/// A packet that has been lost many times holds its simulated link up until it is next sent.
-const LONGEST_RESEND: Duration = Duration::from_secs(120);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Part {
     Node(NodeId),
@@ -65,9 +62,7 @@ impl Spells {
                 if begins {
                     open.entry((part, trouble)).or_insert(*at);
                 } else {
-                    let was_lossy = matches!((part, trouble), (Part::Link(_), Trouble::Failing));
-                    let until = if was_lossy { *at + LONGEST_RESEND } else { *at };
-                    spells.extend(open.remove(&(part, trouble)).map(|since| (part, since..until)));
+                    spells.extend(open.remove(&(part, trouble)).map(|since| (part, since..*at)));
                 }
             }
         }

@@ -269,22 +269,6 @@ fn a_clock_that_was_put_back_before_a_restore_excuses_only_the_time_that_it_hid(
 }
 
 #[test]
-fn a_slow_clock_excuses_what_a_restore_hid_only_until_a_gateway_can_prove_that() {
-    let go = |node| Action::Move { resident: ANA, node };
-    let play = |at_s| with_draft().after(190.0, go(None)).with(at_s, expired(5));
-    for step_s in [100, 210] {
-        play(350.0).setting_clock(step_s, ANA, -900).holds();
-        play(370.0).setting_clock(step_s, ANA, -900).breaks(Fault::SilentlyDropped);
-        play(350.0).setting_clock(step_s, ANA, -20).breaks(Fault::SilentlyDropped);
-        let returns = play(350.0).after(260.0, go(Some(harbor_region::NodeId(0))));
-        returns.setting_clock(step_s, ANA, -900).breaks(Fault::SilentlyDropped);
-    }
-    for (at_s, who, shift_s) in [(210, BEN, -900), (100, ANA, 900), (250, ANA, -900)] {
-        play(350.0).setting_clock(at_s, who, shift_s).breaks(Fault::SilentlyDropped);
-    }
-}
-
-#[test]
 fn an_overdue_gap_must_end_once_its_app_has_run_for_a_lifetime() {
     let play = || honest().without(What::Missing(place(2))).with(103.0, What::GapOverdue(place(2)));
     play().breaks(Fault::MissingLate);

@@ -32,6 +32,27 @@ fn known_issue_an_expiry_is_on_time_though_a_restore_and_two_wrong_clocks_have_h
     play_open("700519");
 }
 
+/// The restored app has no gateway, and its clock was 90 s slow at the send.
+#[test]
+#[should_panic(expected = "nor reported expired in time")]
+fn known_issue_an_expiry_is_on_time_for_a_restored_app_with_no_gateway_whose_clock_was_slow() {
+    play_open("700675");
+}
+
+/// The restored app has no gateway, and its clock is put back an hour.
+#[test]
+#[should_panic(expected = "nor reported expired in time")]
+fn known_issue_an_expiry_is_on_time_for_a_restored_app_with_no_gateway_whose_clock_is_put_back() {
+    play_open("800728");
+}
+
+/// The simulated link holds all its connections behind a packet whose timer has doubled to 107 s.
+#[test]
+#[should_panic(expected = "while links led to its recipient")]
+fn known_issue_no_mail_waits_for_a_link_that_a_lossy_spell_has_stalled() {
+    play_open("701013");
+}
+
 /// A node doesn't read a disk that hangs, so it can't find that its mirror now has the only copy.
 #[test]
 #[should_panic(expected = "with a second disk in reach")]

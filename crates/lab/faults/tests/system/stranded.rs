@@ -201,13 +201,8 @@ fn no_mail_waits_beside_its_links_for_a_relay_that_is_over_its_quota() {
 }
 
 #[test]
-fn the_check_of_waits_allows_for_a_link_that_a_lossy_spell_has_stalled() {
-    play_open("701013");
-}
-
-#[test]
-fn the_checker_asks_for_no_label_that_no_clock_could_give() {
-    ["710502", "700675", "800728"].into_iter().for_each(play_open);
+fn a_label_may_be_taken_back_by_a_clock_that_is_put_back() {
+    play_open("710502");
 }
 
 #[test]
