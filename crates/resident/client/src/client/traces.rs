@@ -25,6 +25,8 @@ const GRACE: Duration = Duration::from_secs(60);
 /// Each piece crosses the link to the node's mirror, which may be slow. So after a burst of 8 kB they go at 1 kbit/s.
 const TIME_A_BYTE: Duration = Duration::from_millis(8);
 const BURST: Duration = Duration::from_secs(64);
+/// The pace is stored, as a script starts the app anew for each text.
+const PACE_ROW: u64 = 1;
 /// A node of 0.5.0 keeps every piece, and would push the rest of the roster out. So that replaces them after this many bytes.
 const MOST_PILED_BYTES: usize = 16 << 10;
 /// Expiries are rounded up to this, so that a new attachment leaves the same bytes and the node writes nothing.
@@ -102,7 +104,8 @@ pub struct Traces {
 
 impl Traces {
     pub fn load<S: Storage>(records: &Records<S>) -> Result<Self, Error> {
-        records.get_or_default(Table::Traces, 0)
+        let paid_at = records.get_or_default(Table::Traces, PACE_ROW)?;
+        Ok(Self { paid_at, ..records.get_or_default(Table::Traces, 0)? })
     }
 
     pub fn note_attachment(&mut self) {
@@ -196,7 +199,8 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         let wall = self.gateways_wall(now).max(self.wall(now));
-        if std::mem::take(&mut self.outbox.is_untraced) {
+        let is_new = std::mem::take(&mut self.outbox.is_untraced);
+        if is_new {
             self.traces.stamp_ms = next_stamp_ms(wall, self.traces.stamp_ms.max(self.traces.heard.1));
             self.store_traces();
         }
@@ -221,7 +225,10 @@ impl<S: Storage> Client<S> {
         let piece =
             Piece { life: self.restore, stamp_ms: self.traces.stamp_ms, traces, verdicts, kept_groups };
         let sealed = self.roster_key().seal_loose(&[SINGLE_DEPOSIT], 0, &wire::encode(&piece));
-        self.traces.paid_at = self.traces.paid_at.max(now) + TIME_A_BYTE * sealed.len() as u32;
+        if is_new {
+            self.traces.paid_at = self.traces.paid_at.max(now) + TIME_A_BYTE * sealed.len() as u32;
+            self.records.put(Table::Traces, PACE_ROW, &self.traces.paid_at);
+        }
         self.traces.piled_bytes += sealed.len();
         if self.traces.piled_bytes > MOST_PILED_BYTES {
             self.traces.piled_bytes = sealed.len();

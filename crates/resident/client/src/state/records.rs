@@ -89,7 +89,7 @@ pub enum Table {
     BlockedInBackup,
     /// By the start of a contact's key, the blocks that only a roster has told of.
     RecalledBlocks,
-    /// It has one row, about the messages that the roster lists.
+    /// One row about the messages that the roster lists, and one for the pace of those lists.
     Traces,
     /// It has one row.
     Pass = 72,
