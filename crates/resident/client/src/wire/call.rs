@@ -425,7 +425,7 @@ impl CallText {
             form,
             is_shared: has_nonce
                 && bytes.iter().position(|byte| byte & 0x80 == 0) == Some(NONCE_BYTES)
-                && bytes[NONCE_BYTES] == 0,
+                && matches!(bytes[NONCE_BYTES - 1..], [0x81..=0xFF, 0, ..]),
             nonce: if has_nonce { take(bytes)? } else { repeat },
             signature: is_signed.then(|| take(bytes)).transpose()?,
             is_walk_up: has(0),
