@@ -12,4 +12,4 @@
 
 **Tests.** The script, and `a_modem_that_has_long_heard_nothing_asks_for_an_answer_within_a_small_part_of_its_duty` in `harbor-radio`.
 
-**Cost.** Two short frames every 150 s on a channel that is otherwise silent, and at most 1% of a modem's duty, so at 1% duty a hang takes over ten minutes to find. Simulated figures lack that air. An idle node now also finds that such a neighbour is off, and tells the region.
+**Cost.** Two short frames every 150 s on a channel that is otherwise silent, and at most 1% of a modem's duty, so at 1% duty a hang takes over ten minutes to find. Simulated figures lack that air. An idle node now also finds that such a neighbour is off, and tells the region. Its residents' apps may then look for another gateway, so `alert_after_radio_outage` now keeps its resident within reach of her own alone.

@@ -4,6 +4,7 @@ Right: the alert comes within a minute of the first text. (Control: the island's
 import time
 
 from apps import app, lines, page, resident, send, take_plan
+from calls_rig import keep_apart
 from nodes import node, node_status
 from radios import Air
 from regions import channel, gateway, modem, region, sign
@@ -15,6 +16,8 @@ desk = resident("desk", "hall")
 harbor("region", "alerter", "cove.toml", "County", desk), sign()
 take_plan("desk")
 resident("ana", "isle")
+# Or her app would leave a gateway that finds itself cut off for the one beyond the radio.
+keep_apart(hall=["desk"], isle=["ana"])
 node("hall")
 assert until(lambda: air.modems, 10)
 isle = node("isle")
