@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Instant, Lane};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key, Mark};
-use harbor_sync::{Message, Turn};
+use harbor_sync::{Message, Pace, Turn};
 
 use super::duplicates;
 use super::holders::{Holder, Original, SHUNNING, View, is_far};
@@ -30,6 +30,10 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// third copy, so that has as long as a file.
 const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
 
+/// An app deposits its roster anew as it writes, and on a slow way the next text's copy would wait behind that. So there
+/// rosters' changes wait for the first of these after the last text, and at most for the second.
+const ROSTER_WAITS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
+
 /// A sound holder has heard of a release by then.
 const HEARING: Duration = Duration::from_secs(1);
 
@@ -43,6 +47,8 @@ pub struct Mirroring {
     leaving: BTreeSet<(Instant, Tag)>,
     /// When all that has no sound holder is next looked for.
     next_search: Option<Instant>,
+    /// While rosters' changes wait: until when, and at the latest.
+    rosters_wait: Option<[Instant; 2]>,
     link_changes: u64,
     next_meeting: Option<Instant>,
     /// What is on this disk, by when its app is told at the latest.
@@ -101,6 +107,7 @@ impl Mirroring {
             self.leaving.first().map(|it| it.0),
             self.next_search,
             self.next_meeting,
+            self.rosters_wait.map(|[until, latest]| until.min(latest)),
             self.next_stand_in,
             self.unheard.front().map(|it| it.0),
             self.unsaid.front().map(|it| it.0),
@@ -263,7 +270,13 @@ impl Mirroring {
         if self.respited.is_empty() {
             self.leaving.clear();
         }
-        apps.deposits.take_changes().into_iter().for_each(|id| self.place(cx, apps, Original::Roster(id)));
+        self.rosters_wait.take_if(|&mut [until, latest]| until.min(latest) <= cx.now);
+        if self.rosters_wait.is_none() {
+            apps.deposits
+                .take_changes()
+                .into_iter()
+                .for_each(|id| self.place(cx, apps, Original::Roster(id)));
+        }
         apps.desks.take_changes().into_iter().for_each(|it| self.place(cx, apps, Original::Call(it)));
     }
 
@@ -355,6 +368,10 @@ impl Mirroring {
             return self.put_off(cx, tag, &entry);
         }
         let turn = turn(cx, Some(original), node);
+        if matches!(turn, Turn::Urgent | Turn::Early) && node != cx.me && post::pace(cx, node) != Pace::LINK {
+            let [until, latest] = ROSTER_WAITS.map(|wait| cx.now + wait);
+            self.rosters_wait = Some([until, self.rosters_wait.map_or(latest, |it| it[1])]);
+        }
         self.holder(cx, node).give(original, original.rank(cx.custody), bytes, turn);
     }
 
