@@ -14,11 +14,19 @@ fn folder() -> PathBuf {
 fn the_trials_that_once_stranded_mail_pass() {
     let trials: Vec<_> = fs::read_dir(folder()).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(trials.len() >= 40);
-    let failures = trials.iter().filter_map(|trial| {
+    let failure_of = |trial: &PathBuf| {
         let script = Script::load(trial).unwrap();
         script.play().err().map(|failure| format!("{}: {failure}", script.settings.seed))
+    };
+    // In one row they would outlast all the other tests together.
+    let failures = std::thread::scope(|scope| {
+        let rows = trials.chunks(trials.len().div_ceil(8));
+        let rows = Vec::from_iter(
+            rows.map(|row| scope.spawn(move || Vec::from_iter(row.iter().filter_map(failure_of)))),
+        );
+        Vec::from_iter(rows.into_iter().flat_map(|row| row.join().unwrap()))
     });
-    assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
+    assert_eq!(failures, [""; 0]);
 }
 
 /// It needs about three hours of an RNode's duty, and took 18 when it began again at each overrun.
