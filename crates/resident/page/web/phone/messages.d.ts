@@ -14,6 +14,8 @@ export type Restart = {
   isReadOnly?: boolean;
   // The browser closed the store, as it does both when it erases it and when the disk is full.
   wasClosed?: boolean;
+  // It did so after a probe for room had filled the disk.
+  wasProbed?: boolean;
   // Why the store can't keep even a call. It is left alone.
   standIn?: Fleeting;
 };

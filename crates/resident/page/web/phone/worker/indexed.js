@@ -22,6 +22,8 @@ const RESERVE_BYTES = 6 << 20;
 const USABLE_BYTES = 1 << 20;
 /** A trial that fails has taken the disk's last byte. Chromium may erase the store if it writes before that is back. */
 const REST_MS = 500;
+/** Chromium may also close the store for such a trial. The app then attaches anew, and fetches again the files that wait. */
+const WARY_PROBE_EVERY_MS = 120_000;
 
 /**
  * @template T
@@ -192,7 +194,7 @@ async function openDatabase() {
  * @param {(error: Halt) => void} halt
  * @returns {Promise<import("./main.js").Disk>}
  */
-export async function openIndexed({ isReadOnly, wasClosed }, halt) {
+export async function openIndexed({ isReadOnly, wasClosed, wasProbed }, halt) {
   // Any other failure may be of a store that holds an identity.
   const database = await openDatabase().catch((error) =>
     BLOCKED.test(String(error)) ? "blocked" : FULL.test(String(error)) ? "full" : Promise.reject(error),
@@ -219,7 +221,9 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
       notes.put(ballast(RESERVE_BYTES), "reserve");
       notes.delete("full at");
     });
+  let hasProbed = wasProbed;
   const probe = async () => {
+    hasProbed = true;
     try {
       // Another tab may have written since this one read.
       if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: {} })) : probeLater();
@@ -233,7 +237,7 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
       probeLater();
     }
   };
-  const probeLater = () => void setTimeout(probe, PROBE_EVERY_MS);
+  const probeLater = () => void setTimeout(probe, wasProbed ? WARY_PROBE_EVERY_MS : PROBE_EVERY_MS);
   // A new version may have to migrate the database, which comes before the engine can ask for room.
   let lentBytes = 2 * STEP_BYTES;
   if (!isAmple) {
@@ -247,7 +251,10 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
   }
 
   let isSaving = false;
-  database.onclose = () => halt(new Halt({ restart: { wasClosed: true, isReadOnly: isSaving && !isAmple } }));
+  database.onclose = () =>
+    halt(
+      new Halt({ restart: { wasClosed: true, isReadOnly: isSaving && !isAmple, wasProbed: hasProbed && !isAmple } }),
+    );
 
   return {
     files,
