@@ -6,10 +6,10 @@
 
 **Cause.** She wrote only to her home, and its heir can't open that.
 
-**What was built.** She also writes to the gateway that last wrote to her, if that is another. Her app knows it only until it stops. She answers that gateway's letter with whatever it lacks, as it may come after her mark.
+**What was tried.** In 864f369a she also wrote to the gateway that had last written to her, if that was another, and answered its letter with whatever it lacked.
 
-**It is still open.** The script fails as before, so that is not the whole cause. Some 10 s after the home's death the heir had sent her no letter, and still had mail queued for the home. So it most likely did not yet count itself her keeper. No test shows that what was built helps.
+**It is still open.** The script failed as before, so that is not the whole cause. Some 10 s after the home's death the heir had sent her no letter, and still had mail queued for the home. So it most likely did not yet count itself her keeper. No test showed that the attempt helped, so it was taken out.
 
-**What is left to try.** Let the heir write as soon as the home has left its island (`has_left_island`), straight to her shelter.
+**What is left to try.** Let the heir write as soon as the home has left its island (`has_left_island`), straight to her shelter, and have her answer it as in that commit.
 
 **Test.** The script of this name, which is expected to fail.

@@ -4,10 +4,10 @@
 
 **How it showed.** The operator listed Cat while Bea worked abroad. Each call that Cat took came to Bea as new.
 
-**Cause.** [No plan crosses a border](revocation_deafens_desk_abroad.md), so her app could not believe Cat's marks, and kept the words without them.
+**Cause.** [No plan crossed a border](revocation_deafens_desk_abroad.md), so her app could not believe Cat's marks, and kept the words without them.
 
 **Fix.** From a gateway's letter, her app takes no new word that is settled only by marks which it can't believe.
 
 **Test.** The script of this name, which failed without the fix.
 
-**What is left.** A word that she has already stays new for her when Cat takes it, until she is handed the plan.
+**What is left.** A word that she has already stays new for her when Cat takes it, if that comes before [the plan does](revocation_deafens_desk_abroad.md).

@@ -1,5 +1,5 @@
 """Bea, a dispatcher of Bay, works from Hill, and the border is up. Bob's laptop is lost, so the operator gives him a new card and publishes that. Then Ana calls in Bay.
-Right: Bea, the only one on shift, has the call. No plan crosses a border, so she can open no call from now on, and nothing tells her. (CONTROL: Bob keeps his card.)"""
+Right: Bea, the only one on shift, has the call. Without the new plan she could open no call, and nothing would tell her. (CONTROL: Bob keeps his card.)"""
 
 import time
 

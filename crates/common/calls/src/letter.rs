@@ -28,8 +28,10 @@ pub struct ToHome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
     Part(Name, Row),
-    /// Her open calls, from an app that has just started and may have been restored.
-    Lists(Vec<(Name, Digest)>),
+    /// Her open calls, from an app that has just started and may have been restored, and its plan's serial.
+    Lists(Vec<(Name, Digest)>, u64),
+    /// She has a reason to think that the plan with this serial is behind.
+    PlanAfter(u64),
 }
 
 /// All of a call's [content](Call::content), and the desks that have shown it.
@@ -39,6 +41,20 @@ pub struct FromHome {
     pub nonce: [u8; 4],
     pub name: Name,
     pub call: Call,
+}
+
+/// A step towards a gateway's newest plan. The seal doesn't vouch for the plan, which has its operator's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanStep {
+    /// As in [`FromHome`].
+    pub nonce: [u8; 4],
+    pub newest: u64,
+    /// A [`harbor_region::delta`].
+    pub delta: Bytes,
+}
+
+impl PlanStep {
+    pub const FORM: [u8; 2] = [0xE0, 0x0A];
 }
 
 impl ToHome {
@@ -96,7 +112,7 @@ mod tests {
     fn only_that_dispatcher_and_that_gateway_open_a_letter_and_only_under_its_heading() {
         let [her, other] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
         let [home, host] = [3, 4].map(|seed| NodeKeys::new([seed; 32], [0; 32]));
-        let letter = ToHome { proof: [7; 16], news: News::Lists(Vec::new()) };
+        let letter = ToHome { proof: [7; 16], news: News::Lists(Vec::new(), 1) };
         let mut sealed =
             Seal::at_desk(&her, &home.public()).close(heading(ToHome::FORM, 5), &letter).to_vec();
         let open = |sealed: &[u8], gateway, dispatcher: &SigningKey| {

@@ -141,6 +141,17 @@ impl<D: Disk> Node<D> {
         self.apps.desks.set_keys(keys);
     }
 
+    /// Keeps the plans of dispatchers in other counties up with the newest that the driver knows. Call it between drives.
+    /// `step_after` gives the [`harbor_region::delta`] that takes the holder of a serial further. True if there is new mail.
+    pub fn mail_plans(
+        &mut self,
+        now: Instant,
+        newest: u64,
+        step_after: impl FnMut(u64) -> Option<Bytes>,
+    ) -> bool {
+        self.apps.desks.mail_plans(context!(self, now), newest, step_after)
+    }
+
     /// A connection's first packet opens it.
     pub fn handle_app(&mut self, now: Instant, connection: AppConnection, packet: Packet<ToNode>) {
         self.apps.handle(context!(self, now), &mut self.whereabouts, connection, packet);

@@ -187,7 +187,11 @@ impl<D: Disk> Stack<D> {
 
     /// True if it may have given the store or a carrier something to do.
     fn drive_bulletins(&mut self, now: Instant) -> bool {
-        let mut has_news = self.bulletins.spread.get_mut().drive(now);
+        let spread = self.bulletins.spread.get_mut();
+        let mut has_news = spread.drive(now);
+        if let Some(newest) = spread.newest_plan() {
+            has_news |= self.node.mail_plans(now, newest, |serial| spread.plan_after(serial));
+        }
         while let Some((_, segment)) = self.bulletins.spread.get_mut().poll_answered() {
             self.rollout.handle_answer(ChannelId(segment.0));
         }

@@ -17,6 +17,7 @@ pub const LONGEST_CALLER_NAME_BYTES: usize = 60;
 pub fn is_about_calls(envelope: &Envelope) -> bool {
     Call::is_call(envelope.kind, &envelope.sealed)
         || envelope.sealed.starts_with(&harbor_calls::letter::FromHome::FORM)
+        || envelope.sealed.starts_with(&harbor_calls::letter::PlanStep::FORM)
         || CallHeader::take_letter(&mut &envelope.sealed[..]).is_some()
 }
 

@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Kind};
+use harbor_calls::letter::PlanStep;
 use harbor_calls::{Digest, Name};
 
 /// None of this outlasts a restart, after which the whole table is looked at again.
 #[derive(Default)]
 pub struct Syncing {
-    /// The gateway that last wrote to this dispatcher abroad, unless that is her home. It is told all that her home is.
-    pub stand_in: Option<harbor_region::NodeId>,
     /// The gateway has answered the latest list of our calls.
     pub is_even: bool,
     /// Since it started, this app has listed its calls from abroad.
     pub has_listed: bool,
+    /// Steps that have come by letter, and that the driver has yet to check.
+    pub plan_steps: Vec<PlanStep>,
+    /// When a call that this app couldn't open last made it ask its home for a plan.
+    pub doubted_plan: Option<Instant>,
     /// Colleagues' lists that came before the gateway had given this app its calls, by their keys.
     pub early_lists: BTreeMap<[u8; 32], Vec<(Name, Digest)>>,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.

@@ -311,6 +311,7 @@ impl Engine {
 
     fn drive(&mut self) -> Result<(), Problem> {
         self.release_held()?;
+        self.take_mailed_plans()?;
         if let Some(client) = &mut self.client {
             client.set_shows_calls(self.shows_calls && self.store.admits_emergencies());
             client.set_device_full(self.store.room() == Room::OnlyEmergencies);

@@ -72,6 +72,24 @@ impl Engine {
         Ok(())
     }
 
+    /// The same for a dispatcher abroad, whose home's gateway gives each step by letter.
+    pub(super) fn take_mailed_plans(&mut self) -> Result<(), Problem> {
+        for step in self.client.as_mut().map(|client| client.take_plan_steps()).unwrap_or_default() {
+            let (outcome, base) = (self.apply_delta(&step.delta)?, delta::base_of(&step.delta));
+            let own = self.plan().map(|plan| plan.serial).filter(|&own| own < step.newest);
+            // No answer draws the question that led to it, so this ends.
+            let after = match outcome {
+                Outcome::Taken => own,
+                _ if base.is_none() => None,
+                _ => own.map(|own| if base == Some(own) { 0 } else { own }),
+            };
+            if let Some((client, after)) = self.client.as_mut().zip(after) {
+                client.ask_home_for_plan(self.now, after);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn apply_delta(&mut self, delta: &[u8]) -> Result<Outcome, Problem> {
         let Some((region, old)) = self.region.as_ref().zip(self.signed_plan()?) else {
             return Ok(Outcome::Needless);

@@ -182,6 +182,37 @@ fn a_close_and_a_reply_from_abroad_outlast_their_dispatchers_place_in_the_plan()
     }
 }
 
+/// Bea is in Moor when two dispatchers of Bay are dropped, each of which changes the key for calls.
+#[test]
+fn a_dispatcher_abroad_gets_the_plan_that_changes_the_key_for_calls() {
+    for way in ["attached", "off", "on the road", "restored"] {
+        let (mut coast, ana) = Coast::joined();
+        let bob = coast.appoint("Bob", &[BEA, ana]);
+        coast.appoint("Cai", &[BEA, ana, bob]);
+        coast.go(BEA, Some(MOOR));
+        let backup = coast.back_up(BEA);
+        match way {
+            "off" => coast.go(BEA, None),
+            "on the road" => [Some(BAY), None].into_iter().for_each(|place| coast.go(BEA, place)),
+            _ => {}
+        }
+        for _ in 0..2 {
+            coast.sign(BAY, |plan| drop(plan.region.desks.pop()));
+            coast.run_s(20);
+        }
+        if way == "restored" {
+            coast.restore_from(BEA, backup);
+        }
+        coast.go(BEA, Some(MOOR));
+        coast.go(ana, Some(BAY));
+        // Her home didn't know her to be abroad, and her app has not started anew, so only the call can tell her.
+        assert_eq!(coast.status(BEA).plan == coast.status(ana).plan, way != "on the road", "{way}");
+        coast.call(ana, WORDS);
+        coast.run_s(60);
+        assert_eq!(coast.stage(BEA), Some(Stage::Shown), "{way}");
+    }
+}
+
 /// `SEEDS=100..2100` plays others.
 #[test]
 fn whoever_works_alone_on_either_side_of_the_border_has_every_open_call_and_no_closed_one() {

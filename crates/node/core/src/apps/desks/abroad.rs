@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Bundle, BundleId, Envelope, Instant, Kind, Lifetime, Mailbox};
-use harbor_calls::letter::{ACKNOWLEDGEMENT, FromHome, News, Seal, ToHome, heading};
+use harbor_calls::letter::{ACKNOWLEDGEMENT, FromHome, News, PlanStep, Seal, ToHome, heading};
 use harbor_calls::{Call, DESKS_TIME, Digest, Extent, MOST_LISTED, Name, Row, Source, Stop};
 use harbor_region::{Desk, NodeKeys};
 use harbor_store::{Disk, Key, Mark};
@@ -30,6 +31,10 @@ pub struct Abroad {
     dispatchers: BTreeMap<[u8; 32], Dispatcher>,
     /// Each goes once the store's mark has passed this one.
     acknowledgements: VecDeque<(Mark, Envelope)>,
+    /// The serial of the newest plan that this node knew when it last looked.
+    newest_plan: Option<u64>,
+    /// The serials that dispatchers have named since then, by their keys.
+    named_plans: BTreeMap<[u8; 32], u64>,
 }
 
 #[derive(Default)]
@@ -89,8 +94,16 @@ fn write<D: Disk>(
     let sealed = seal.close(heading(FromHome::FORM, cx.me.number()), &letter);
     let mut kinds = entry.need.map(|_| Kind::Emergency).into_iter().chain([Kind::Normal]);
     let kind = kinds.find(|kind| sealed.len() <= kind.largest_sealed_bytes()).unwrap_or(Kind::Bulk);
-    let lifetime = Lifetime::at_least(graph.plan().region.lifetime().max(Lifetime::DEFAULT.duration()));
-    post(cx, Envelope { to: Mailbox::of(to), kind, lifetime, sealed })
+    post_letter(cx, to, kind, sealed)
+}
+
+fn post_letter<D: Disk>(cx: &mut Context<D>, to: &Desk, kind: Kind, sealed: Bytes) -> Option<BundleId> {
+    let lifetime = cx.routes.graph().plan().region.lifetime().max(Lifetime::DEFAULT.duration());
+    post(cx, Envelope { to: Mailbox::of(to), kind, lifetime: Lifetime::at_least(lifetime), sealed })
+}
+
+fn is_keeper<D>(cx: &mut Context<D>, desk: &Desk) -> bool {
+    cx.routes.keeper(cx.now, desk.home).is_none_or(|keeper| keeper == cx.me)
 }
 
 impl Desks {
@@ -116,7 +129,7 @@ impl Desks {
             let her = self.abroad.dispatchers.entry(desk.key).or_default();
             her.was_abroad = true;
             her.has.retain(|&name, _| self.table.exactly(name).is_some());
-            let is_keeper = cx.routes.keeper(cx.now, desk.home).is_none_or(|keeper| keeper == cx.me);
+            let is_keeper = is_keeper(cx, desk);
             let is_cheap = cx.routes.outlook(cx.now, place_of(cx, desk).gateway) == Outlook::Fast;
             let may_send_taken = std::mem::take(&mut her.is_asking) || is_cheap;
             for (name, entry) in self.table.iter() {
@@ -159,6 +172,38 @@ impl Desks {
         dues.into_iter().min()
     }
 
+    /// Sends one step to each dispatcher who has named an older plan, and to each one abroad when a new plan comes. Nothing is
+    /// repeated, since she asks for whatever she still lacks. True if any has gone.
+    pub fn mail_plans<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        newest: u64,
+        mut step_after: impl FnMut(u64) -> Option<Bytes>,
+    ) -> bool {
+        let former = self.abroad.newest_plan.replace(newest).filter(|&former| former < newest);
+        if former.is_none() && self.abroad.named_plans.is_empty() {
+            return false;
+        }
+        let (graph, named) = (cx.routes.graph().clone(), std::mem::take(&mut self.abroad.named_plans));
+        let mut mail = |desk: &Desk| {
+            let place = place_of(cx, desk).gateway;
+            let presumed = former.filter(|_| place.is_abroad() && is_keeper(cx, desk));
+            let delta = step_after(named.get(&desk.key).copied().or(presumed)?)?;
+            let [a, b, c, d, ..] = cx.ties.draw().to_le_bytes();
+            let step = PlanStep { nonce: [a, b, c, d], newest, delta };
+            let seal = Seal::at_gateway(self.abroad.keys.as_ref()?, &desk.key)?;
+            let sealed = seal.close(heading(PlanStep::FORM, cx.me.number()), &step);
+            // A radio carries no more of a plan than it would of a text.
+            let is_cheap = place.is_abroad() && cx.routes.outlook(cx.now, place) == Outlook::Fast;
+            let mut kinds = [Kind::Normal].into_iter().chain(is_cheap.then_some(Kind::Bulk));
+            let kind = kinds.find(|kind| sealed.len() <= kind.largest_sealed_bytes());
+            let id = kind.and_then(|kind| post_letter(cx, desk, kind, sealed));
+            cx.tally.count(if id.is_some() { "plans_sent_abroad" } else { "plans_unsent_abroad" });
+            id
+        };
+        graph.plan().region.desks.iter().filter_map(&mut mail).count() > 0
+    }
+
     pub(super) fn acknowledge_letters<D: Disk>(&mut self, cx: &mut Context<D>) {
         while let Some((_, envelope)) =
             self.abroad.acknowledgements.pop_front_if(|(mark, _)| is_settled(cx, *mark))
@@ -186,7 +231,11 @@ impl Desks {
         if !self.abroad.dispatchers.entry(desk.key).or_default().heard.contains(&proof) {
             match news {
                 News::Part(name, row) => self.hear_part(cx, desk, name, row)?,
-                News::Lists(listed) => self.hear_list(desk, listed),
+                News::Lists(listed, serial) => {
+                    self.hear_list(desk, listed);
+                    self.abroad.named_plans.insert(desk.key, serial);
+                }
+                News::PlanAfter(serial) => _ = self.abroad.named_plans.insert(desk.key, serial),
             }
             let heard = &mut self.abroad.dispatchers.entry(desk.key).or_default().heard;
             (heard.len() >= MOST_PROOFS).then(|| heard.clear());

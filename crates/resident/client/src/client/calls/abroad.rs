@@ -6,9 +6,10 @@
 //! No gateway there can move a call on, so she leaves each word with the nodes, which seek a desk until it is marked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use harbor_bundle::{Instant, Kind, Mailbox};
-use harbor_calls::letter::{FromHome, News, Seal, ToHome, heading};
+use harbor_calls::letter::{FromHome, News, PlanStep, Seal, ToHome, heading};
 use harbor_calls::{Call, Digest, Extent, Initials, MOST_LISTED, Name, Row, Source, Word, initials};
 use harbor_region::{Desk, NodeId};
 
@@ -19,8 +20,17 @@ use crate::state::Doubted;
 use crate::wire::{Remark, ToDispatcher};
 use crate::{Discard, Error, Mark, Storage};
 
+/// Anyone can make a call that doesn't open, so such calls draw one letter in this time.
+const PLAN_DOUBT_GAP: Duration = Duration::from_secs(600);
+
 fn has_words(call: &Call) -> bool {
     call.words.values().any(|word| !word.sealed.is_empty())
+}
+
+/// The gateway that a letter's heading names.
+fn writer_of(whole: &[u8]) -> Result<NodeId, Discard> {
+    let &[_, _, high, low] = whole.first_chunk().ok_or(Discard::Malformed)?;
+    Ok(NodeId::numbered(u16::from_be_bytes([high, low])))
 }
 
 fn is_out(crossings: u8) -> bool {
@@ -93,7 +103,7 @@ impl<S: Storage> Client<S> {
             let open = self.live_calls()?.into_iter().rev().filter(|it| it.call.is_open(&plan));
             let listed =
                 Vec::from_iter(open.take(MOST_LISTED).map(|it| (it.name, it.call.content().digest())));
-            self.write_home(now, News::Lists(listed.clone()));
+            self.write_home(now, News::Lists(listed.clone(), plan.serial));
             let list = ToDispatcher::Lists(listed);
             for desk in Vec::from_iter(self.other_dispatchers().cloned()) {
                 self.write_to_dispatcher(now, &desk, Kind::Normal, &list);
@@ -187,25 +197,56 @@ impl<S: Storage> Client<S> {
     }
 
     fn write_home(&mut self, now: Instant, news: News) {
-        let mut letter = ToHome { proof: [0; 16], news };
-        for home in [Some(self.own_desk()), self.calls.sync.stand_in].into_iter().flatten() {
-            let Some(seal) = self.seal_with(home) else { continue };
-            letter.proof = self.random.draw().tag(b"proof", &[]);
-            let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &letter);
-            let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
-            self.send_until(now, letter.proof, envelope, None);
+        let home = self.own_desk();
+        let Some(seal) = self.seal_with(home) else { return };
+        let proof = self.random.draw().tag(b"proof", &[]);
+        let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &ToHome { proof, news });
+        let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
+        self.send_until(now, proof, envelope, None);
+    }
+
+    /// For a dispatcher abroad, whose host has no plan to give her. Her home's gateway answers only if it has a later one.
+    pub fn ask_home_for_plan(&mut self, now: Instant, after: u64) {
+        if self.is_dispatcher() && self.is_abroad() {
+            self.write_home(now, News::PlanAfter(after));
         }
+    }
+
+    /// The steps towards a newer plan that have come by letter, in order. Nothing has checked their signatures.
+    pub fn take_plan_steps(&mut self) -> Vec<PlanStep> {
+        std::mem::take(&mut self.calls.sync.plan_steps)
+    }
+
+    /// A call that she can't open may be under a later plan's key.
+    pub(super) fn doubt_plan(&mut self, now: Instant) {
+        let is_due =
+            self.is_abroad() && self.calls.sync.doubted_plan.is_none_or(|at| now - at >= PLAN_DOUBT_GAP);
+        if let Some(serial) = self.plan.as_ref().filter(|_| is_due).map(|plan| plan.serial) {
+            self.calls.sync.doubted_plan = Some(now);
+            self.ask_home_for_plan(now, serial);
+        }
+    }
+
+    pub(super) fn receive_plan_step(&mut self, whole: &[u8]) -> Result<(), Stop> {
+        let step = self.seal_with(writer_of(whole)?).and_then(|it| it.open(whole));
+        self.calls.sync.plan_steps.push(step.ok_or(Discard::Unopened)?);
+        Ok(())
     }
 
     /// Any gateway of her county may write. Only that of her home is trusted as one that she is attached to would be.
     pub(super) fn receive_from_home(&mut self, now: Instant, whole: &[u8]) -> Result<(), Stop> {
-        let &[_, _, high, low] = whole.first_chunk().ok_or(Discard::Malformed)?;
-        let gateway = NodeId::numbered(u16::from_be_bytes([high, low]));
+        let gateway = writer_of(whole)?;
         let letter = self.seal_with(gateway).filter(|_| self.is_dispatcher()).and_then(|it| it.open(whole));
         let (FromHome { name, mut call, .. }, plan) =
             letter.zip(self.plan.clone()).ok_or(Discard::Unopened)?;
-        self.calls.sync.stand_in = Some(gateway).filter(|&gateway| gateway != self.own_desk());
-        // No plan crosses a border, so hers may lack whoever has taken or closed a word. It must not come as new for that.
+        if call
+            .words
+            .iter()
+            .any(|(&name, word)| !word.sealed.is_empty() && self.open_word(name, word).is_none())
+        {
+            self.doubt_plan(now);
+        }
+        // Her plan may be behind, and lack whoever has taken or closed a word. It must not come as new for that.
         for (word, credible) in Call::default().screen(call.clone(), &plan, Source::OwnGateway).words {
             let is_settled = call.words[&word].marks().mark() != Mark::New;
             if is_settled && credible.marks().mark() == Mark::New && self.kept_word(word)?.is_none() {
@@ -225,12 +266,11 @@ impl<S: Storage> Client<S> {
                 self.calls.sync.doubted.insert(name, Doubted { sent, answer, until, is_from_afar: true });
             }
         }
-        let mut part = call.clone();
-        if gateway != self.own_desk() {
-            part = self.kept(self.call_for(name, None)?)?.call.screen(part, &plan, Source::OtherGateway);
+        if gateway == self.own_desk() {
+            return Ok(self.hear_part(now, None, name, Row { part: call, extent: Extent::Whole })?);
         }
-        self.join_part(now, name, part)?;
-        Ok(self.answer_part(now, None, name, Row { part: call, extent: Extent::Whole })?)
+        let part = self.kept(self.call_for(name, None)?)?.call.screen(call, &plan, Source::OtherGateway);
+        Ok(self.join_part(now, name, part)?)
     }
 
     /// To a dispatcher, or else to her own home's gateway.
@@ -254,13 +294,15 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    pub(super) fn hear_part(&mut self, now: Instant, from: &Desk, name: Name, row: Row) -> Result<(), Error> {
-        self.join_part(now, name, row.part.clone())?;
-        self.answer_part(now, Some(from), name, row)
-    }
-
-    fn answer_part(&mut self, now: Instant, from: Option<&Desk>, name: Name, row: Row) -> Result<(), Error> {
+    pub(super) fn hear_part(
+        &mut self,
+        now: Instant,
+        from: Option<&Desk>,
+        name: Name,
+        row: Row,
+    ) -> Result<(), Error> {
         let (Row { part: theirs, extent }, Some(plan)) = (row, self.plan.clone()) else { return Ok(()) };
+        self.join_part(now, name, theirs.clone())?;
         let Kept { name, call, .. } = self.kept(self.call_for(name, None)?)?;
         let ours = call.content();
         match extent {

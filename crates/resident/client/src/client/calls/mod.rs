@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Delivery, Outlook, ToNode};
 use harbor_bundle::{BundleId, Call, Instant, Mailbox};
-use harbor_calls::letter::FromHome;
+use harbor_calls::letter::{FromHome, PlanStep};
 use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
@@ -152,7 +152,14 @@ impl<S: Storage> Client<S> {
         delivery: &Delivery,
     ) -> Option<Result<(), Stop>> {
         if let Some(call) = Call::of(&delivery.envelope) {
-            return Some(self.receive_call(now, delivery, &call));
+            let outcome = self.receive_call(now, delivery, &call);
+            if matches!(outcome, Err(Stop::Discard(Discard::Unopened))) {
+                self.doubt_plan(now);
+            }
+            return Some(outcome);
+        }
+        if delivery.envelope.sealed.starts_with(&PlanStep::FORM) {
+            return Some(self.receive_plan_step(&delivery.envelope.sealed));
         }
         if delivery.envelope.sealed.starts_with(&FromHome::FORM) {
             return Some(self.receive_from_home(now, &delivery.envelope.sealed));

@@ -116,7 +116,7 @@ impl<S: Storage> Client<S> {
         };
         match word {
             ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
-            ToDispatcher::Part(name, row) => self.hear_part(arrived.now, &desk, name, row)?,
+            ToDispatcher::Part(name, row) => self.hear_part(arrived.now, Some(&desk), name, row)?,
             ToDispatcher::Lists(listed) => self.hear_list(arrived.now, &desk, &listed)?,
             earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
         }
