@@ -6,7 +6,7 @@
 
 **Cause.** No plan crossed a border, and the plan has the key.
 
-**Fix.** When a new plan comes, her home's gateway mails her the step to it, sealed like [its other letters](../dispatchers-abroad.md). Her app checks and takes it as it does an attached gateway's. The gateway keeps no record of her plan, so a restart has nothing to lose. Instead her app names its serial whenever it may be behind: in the list that it sends after a start, after a step that leaves it short or doesn't fit, and when it can't open a call. Her host offers that call again once she has the key.
+**Fix.** When a new plan comes, her home's gateway mails her the step to it, sealed like [its other letters](../dispatchers-abroad.md). Her app checks and takes it as it does an attached gateway's. The gateway keeps no record of her plan, so a restart has nothing to lose. Instead her app names its serial whenever it may be behind: in the list that it sends after a start, after a step that leaves it short or doesn't fit, and when it can't open a call. That call comes again when her home next repeats it, which in the test was within two minutes of the call. It was a wrong guess that her host would offer it again at once.
 
 A serial on every letter was not enough, by reading: one who can open no call writes none.
 

@@ -1,9 +1,13 @@
-# A dispatcher who is dropped while abroad goes on answering callers
+# A dispatcher who was dropped while abroad went on answering callers
 
-**Found by** a tester, which is a model, on real processes. It is open.
+**Found by** a tester, which is a model, on real processes.
 
-**How it shows.** Her reply reaches the caller, and no desk has a line for it.
+**How it showed.** Her reply reached the caller, and no desk had a line for it.
 
-**Cause.** [The fix at home](unlisted_reply_reaches_caller.md) needs the plan that drops her, and [no plan crosses a border](revocation_deafens_desk_abroad.md). That bug's cure would mend this too, if the plan also went to those whom it drops. No fix has been tried.
+**Cause.** [The fix at home](unlisted_reply_reaches_caller.md) needs the plan that drops her, and no plan crossed a border.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** [Her home's gateway mails her each new plan](revocation_deafens_desk_abroad.md). It hears of a published one 15 s before it runs it, so she is still listed when that letter goes. Her app then refuses her replies.
+
+**Test.** The script of this name, which failed without the fix.
+
+**What is left.** She has only that one letter, as a gateway answers nobody whom its plan doesn't list. She is not told if her home didn't yet know her to be abroad, or was started on the new plan. A reply that she sends before the letter comes still reaches the caller.

@@ -209,6 +209,9 @@ fn a_dispatcher_abroad_gets_the_plan_that_changes_the_key_for_calls() {
         assert_eq!(coast.status(BEA).plan == coast.status(ana).plan, way != "on the road", "{way}");
         coast.call(ana, WORDS);
         coast.run_s(60);
+        assert_eq!(coast.status(BEA).plan, coast.status(ana).plan, "{way}");
+        // A call that she has declined comes again when her home next repeats it.
+        coast.run_s(90);
         assert_eq!(coast.stage(BEA), Some(Stage::Shown), "{way}");
     }
 }
