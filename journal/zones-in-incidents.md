@@ -13,7 +13,7 @@ No plan says where a named zone lies, so a Cancel for one zone can't be applied 
 | The incident's rules compare digests, and a Cancel ends all unless its names are a part of the warning's | This was built first. It passed three of the five cases, and had nothing against the county's code or the second language |
 | The same, but a Cancel ends a warning only if it has every code and name | A Cancel that only words the area otherwise needs `--everywhere` |
 
-The last was chosen. A warning that stays, with an error that says what to do, is better than a false all-clear. The guard is gone. One exception followed, for [several codes with new wording](bugs/cap_whole_cancel_reworded_refused.md).
+The last was chosen. A warning that stays, with an error that says what to do, is better than a false all-clear. The guard is gone. An exception for [several codes with new wording](bugs/cap_whole_cancel_reworded_refused.md) was tried, and undone.
 
 ## Cost
 

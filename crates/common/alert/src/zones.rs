@@ -33,19 +33,14 @@ impl Zones {
     }
 
     /// Whether a warning for these zones outlasts cancellations for those. Names are free text, and one code may be that of
-    /// a whole county, so either kind counts wherever the cancellations have it. Beside several codes, names that
-    /// are all new are only another wording.
+    /// a whole county, so either kind counts wherever the cancellations have it.
     pub(crate) fn outlast(&self, ended: &[&Self]) -> bool {
         let leave_one = |ended: &[&Self]| {
             let lack = |kind: fn(&Self) -> &[u32]| {
                 ended.iter().any(|it| !kind(it).is_empty())
                     && kind(self).iter().any(|zone| ended.iter().all(|it| !kind(it).contains(zone)))
             };
-            let is_reworded = self.codes.len() > 1
-                && ended
-                    .iter()
-                    .all(|it| !it.codes.is_empty() && it.names.iter().all(|name| !self.names.contains(name)));
-            lack(|it| &it.codes) || lack(|it| &it.names) && !is_reworded
+            lack(|it| &it.codes) || lack(|it| &it.names)
         };
         leave_one(ended) && ended.iter().all(|it| leave_one(&[it]))
     }
