@@ -122,7 +122,10 @@ impl<S: Storage> Client<S> {
 
     fn next_piece_at(&self) -> Option<Instant> {
         let is_due = self.outbox.is_untraced || self.traces.is_owed;
-        is_due.then(|| Instant::ZERO + (self.traces.paid_at - Instant::ZERO).saturating_sub(BURST))
+        // The resident has seen all confirmed, and may close the app. This piece is short, and follows only one that had its turn.
+        let is_emptied = !self.traces.in_groups.is_empty() && self.outbox.deadline().is_none();
+        let paid_at = if is_emptied { Instant::ZERO } else { self.traces.paid_at };
+        is_due.then(|| Instant::ZERO + (paid_at - Instant::ZERO).saturating_sub(BURST))
     }
 
     fn store_traces(&mut self) {

@@ -206,3 +206,28 @@ fn the_whole_roster_is_left_again_before_the_lists_can_pile_up() {
     }
     assert!(world.deposits[&A].iter().any(|it| it[0] == 1));
 }
+
+/// The app is lost as soon as the receipts of a flood have come.
+fn after_a_confirmed_flood(has_lost_one: bool) -> Vec<MessageId> {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    let lost = has_lost_one.then(|| world.send(A, C, "lost"));
+    world.take_air();
+    (0..40).for_each(|_| _ = world.send(A, B, "text"));
+    world.flush();
+    world.restore(A, backup, true);
+    world.take_air();
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    reported(&world).into_iter().filter(|&id| Some(id) != lost).collect()
+}
+
+#[test]
+fn nothing_is_reported_once_a_flood_has_all_been_confirmed() {
+    assert_eq!(after_a_confirmed_flood(false), []);
+}
+
+#[test]
+#[should_panic(expected = "a delivered text is reported")]
+fn known_issue_no_text_of_a_flood_is_reported_that_was_confirmed_in_its_apps_last_minute() {
+    assert!(after_a_confirmed_flood(true).is_empty(), "a delivered text is reported");
+}
