@@ -247,9 +247,10 @@ impl<S: Storage> Client<S> {
             self.doubt_plan(now);
         }
         // Her plan may be behind, and lack whoever has taken or closed a word. It must not come as new for that.
+        // But if another word needs a person, she must have the whole call.
+        let is_all_settled = call.words.values().all(|word| word.marks().mark() != Mark::New);
         for (word, credible) in Call::default().screen(call.clone(), &plan, Source::OwnGateway).words {
-            let is_settled = call.words[&word].marks().mark() != Mark::New;
-            if is_settled && credible.marks().mark() == Mark::New && self.kept_word(word)?.is_none() {
+            if is_all_settled && credible.marks().mark() == Mark::New && self.kept_word(word)?.is_none() {
                 call.words.remove(&word);
             }
         }
