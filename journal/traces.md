@@ -21,5 +21,5 @@ A node that the resident has left keeps a stale piece, which lists messages that
 ## What failed
 
 - Receipts were first checked in their conversation. A random test showed that a restored app may have given that handle to another, or have dropped the forgotten one after the first receipt. Each receipt is now tried for everyone whose listed numbers fit it.
-- A piece first went with every change. With 64 messages unconfirmed, that is about 5 kB to the node's mirror for each further text, so pieces now have a pace.
+- A piece first went with every change. With 64 messages unconfirmed, that is about 5 kB to the node's mirror for each further text, so we gave pieces a pace. [That made reports false](bugs/delivered_texts_reported_forgotten.md), so they go at once again, and the node holds back its mirror's copy on a slow way.
 - The same test found that [a first restore erased forgotten contacts from the roster](bugs/second_restore_lifts_block.md), as a tester did at the same time.

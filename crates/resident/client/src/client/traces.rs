@@ -22,11 +22,6 @@ use crate::{Card, Error, Event, GroupId, InGroup, MessageId, Storage};
 const MOST_OF_EACH: usize = 64;
 /// A receipt or a later piece may be close behind the piece that tells of a message.
 const GRACE: Duration = Duration::from_secs(60);
-/// Each piece crosses the link to the node's mirror, which may be slow. So after a burst of 8 kB they go at 1 kbit/s.
-const TIME_A_BYTE: Duration = Duration::from_millis(8);
-const BURST: Duration = Duration::from_secs(64);
-/// The pace is stored, as a script starts the app anew for each text.
-const PACE_ROW: u64 = 1;
 /// A node of 0.5.0 keeps every piece, and would push the rest of the roster out. So that replaces them after this many bytes.
 const MOST_PILED_BYTES: usize = 16 << 10;
 /// Expiries are rounded up to this, so that a new attachment leaves the same bytes and the node writes nothing.
@@ -92,9 +87,6 @@ pub struct Traces {
     forgotten_verdicts: Vec<Verdict>,
     #[serde(skip)]
     is_owed: bool,
-    /// When the pieces so far would all have gone, at their pace.
-    #[serde(skip)]
-    paid_at: Instant,
     #[serde(skip)]
     piled_bytes: usize,
     /// What the bodies of the latest piece's messages say of groups, as a body may be large.
@@ -104,8 +96,7 @@ pub struct Traces {
 
 impl Traces {
     pub fn load<S: Storage>(records: &Records<S>) -> Result<Self, Error> {
-        let paid_at = records.get_or_default(Table::Traces, PACE_ROW)?;
-        Ok(Self { paid_at, ..records.get_or_default(Table::Traces, 0)? })
+        records.get_or_default(Table::Traces, 0)
     }
 
     pub fn note_attachment(&mut self) {
@@ -117,15 +108,7 @@ impl Traces {
 impl<S: Storage> Client<S> {
     pub(super) fn traces_deadline(&self) -> Option<Instant> {
         let expiries = self.traces.recalled.iter().filter(|it| !it.is_reported).map(|it| it.expiry);
-        expiries.chain(self.next_piece_at()).min().filter(|_| self.link.is_attached())
-    }
-
-    fn next_piece_at(&self) -> Option<Instant> {
-        let is_due = self.outbox.is_untraced || self.traces.is_owed;
-        // The resident has seen all confirmed, and may close the app. This piece is short, and follows only one that had its turn.
-        let is_emptied = !self.traces.in_groups.is_empty() && self.outbox.deadline().is_none();
-        let paid_at = if is_emptied { Instant::ZERO } else { self.traces.paid_at };
-        is_due.then(|| Instant::ZERO + (paid_at - Instant::ZERO).saturating_sub(BURST))
+        expiries.min().filter(|_| self.link.is_attached())
     }
 
     fn store_traces(&mut self) {
@@ -198,12 +181,12 @@ impl<S: Storage> Client<S> {
             }
             self.events.push(trace.report(group, true));
         }
-        if self.next_piece_at().is_none_or(|at| now < at) {
+        // A piece that waited would be stale if the app were lost meanwhile. The node paces the copies for its mirror.
+        if !self.outbox.is_untraced && !self.traces.is_owed {
             return Ok(());
         }
         let wall = self.gateways_wall(now).max(self.wall(now));
-        let is_new = std::mem::take(&mut self.outbox.is_untraced);
-        if is_new {
+        if std::mem::take(&mut self.outbox.is_untraced) {
             self.traces.stamp_ms = next_stamp_ms(wall, self.traces.stamp_ms.max(self.traces.heard.1));
             self.store_traces();
         }
@@ -228,10 +211,6 @@ impl<S: Storage> Client<S> {
         let piece =
             Piece { life: self.restore, stamp_ms: self.traces.stamp_ms, traces, verdicts, kept_groups };
         let sealed = self.roster_key().seal_loose(&[SINGLE_DEPOSIT], 0, &wire::encode(&piece));
-        if is_new {
-            self.traces.paid_at = self.traces.paid_at.max(now) + TIME_A_BYTE * sealed.len() as u32;
-            self.records.put(Table::Traces, PACE_ROW, &self.traces.paid_at);
-        }
         self.traces.piled_bytes += sealed.len();
         if self.traces.piled_bytes > MOST_PILED_BYTES {
             self.traces.piled_bytes = sealed.len();

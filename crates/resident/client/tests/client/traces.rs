@@ -138,16 +138,10 @@ fn just_those_that_never_came_are_reported_whatever_came_before_or_after_the_res
 }
 
 #[test]
-fn a_flood_of_texts_leaves_few_bytes_with_the_node_and_its_last_is_still_reported() {
+fn the_last_text_of_a_flood_is_reported_though_its_app_is_lost_at_once() {
     let mut world = World::friends();
-    let (backup, mut bytes, mut last) = (world.backup(A), 0, MessageId(0));
-    for _ in 0..300 {
-        let before = world.deposits[&A].clone();
-        last = world.send(A, B, "text");
-        bytes += world.deposits[&A].iter().filter(|it| !before.contains(it)).map(Bytes::len).sum::<usize>();
-    }
-    assert!(bytes < 25_000, "{bytes}");
-    world.wait(secs(90));
+    let backup = world.backup(A);
+    let last = *Vec::from_iter((0..300).map(|_| world.send(A, B, "text"))).last().unwrap();
     world.restore(A, backup, true);
     world.wait(Draft::DEFAULT_LIFETIME);
     assert!(reported(&world).contains(&last) && reported(&world).len() == 64);
@@ -227,7 +221,6 @@ fn nothing_is_reported_once_a_flood_has_all_been_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "a delivered text is reported")]
-fn known_issue_no_text_of_a_flood_is_reported_that_was_confirmed_in_its_apps_last_minute() {
+fn no_text_of_a_flood_is_reported_that_was_confirmed_in_its_apps_last_minute() {
     assert!(after_a_confirmed_flood(true).is_empty(), "a delivered text is reported");
 }

@@ -1,0 +1,32 @@
+"""After her backup Ana writes 60 texts to Ben, whose app is off. Each is saved. Her phone is lost half a second later, and she restores at the same gateway.
+Right: after the lifetime, each is reported as forgotten. (CONTROL: the phone is lost after 50 s.) Needs libfaketime."""
+
+import time
+
+from apps import app, lines, page, send
+from clocks import later_clocks
+from reports_rig import PASSPHRASE, know, one_gateway
+from rig import CONTROL, finish, kill, spawn, stop, until
+
+env = later_clocks(0)
+quay, cards = one_gateway("ana", "ben")
+stop(quay), spawn("quay", "node", "cove/nodes/quay/node.toml", env=env)
+know("ana", cards, "ben"), know("ben", cards, "ana")
+ana, ben = page("ana", 0), page("ben", 1)
+assert send("ana", "ben", "Hello") and send("ben", "ana", "Hello")
+time.sleep(1), stop(ben)
+app("ana", "backup", "ana.backup", input=PASSPHRASE)
+for n in range(60):
+    assert send("ana", "ben", f"Text {n}", "saved")
+time.sleep(50 if CONTROL else 0.5), kill(ana)
+app("new", "restore", "ana.backup", input=PASSPHRASE)
+new = page("new", 2, env=env)
+time.sleep(5), stop(new), later_clocks(73), time.sleep(4)
+page("new", 3, env=env)
+
+
+def reports():
+    return sum(it["state"] == "forgotten" for it in lines("new", "list", "ben"))
+
+
+finish(until(lambda: reports() == 60, 30), "60 reports", reports())

@@ -1,0 +1,14 @@
+# A restored app reported delivered texts as expired, and lost ones not at all
+
+**Found by** the tester t31, a model, in the last check of a record against the promises. It was never released.
+
+**How it showed.** A phone was lost just after a burst of 60 texts. Once restored, it reported 18 to 28 delivered texts as expired. With the reader away, 14 to 18 expired with no report. Under load, 17 of 55 such reports were false.
+
+**Cause.** [The list of unconfirmed messages](../traces.md) had a pace, to spare a slow link to the mirror. So the gateway's list could be a minute old.
+
+**Fix.** The pace is gone. Only the node knows whether its link is slow, and there it already [holds a roster's copy back](text_copy_behind_video_copy.md) and sends only the latest.
+
+**Tests.** The script of this name and `last_texts_expire_unreported`, which failed before. `no_text_of_a_flood_is_reported_that_was_confirmed_in_its_apps_last_minute` was expected to fail, and now passes.
+A client's test had held an app to 25 kB of lists for 300 texts, as a stand-in for the mirror's link. The script `lists_fill_slow_link` measures that link itself, and takes its place.
+
+**Cost.** An app with 64 unconfirmed messages gives its gateway about 5 kB for each further one.
