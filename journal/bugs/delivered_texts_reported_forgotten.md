@@ -6,7 +6,7 @@
 
 **Cause.** [The list of unconfirmed messages](../traces.md) had a pace, to spare a slow link to the mirror. So the gateway's list could be a minute old.
 
-**Fix.** The pace is gone. Only the node knows whether its link is slow, and there it already [holds a roster's copy back](text_copy_behind_video_copy.md) and sends only the latest.
+**Fix.** The pace is gone. Only the node knows whether its link is slow, so it now paces rosters' copies there, and sends only the latest. [Its wait for a pause in texts](text_copy_behind_video_copy.md) alone was not enough: `lists_fill_slow_link` then measured 6,595 bytes a text.
 
 **Tests.** The script of this name and `last_texts_expire_unreported`, which failed before. `no_text_of_a_flood_is_reported_that_was_confirmed_in_its_apps_last_minute` was expected to fail, and now passes.
 A client's test had held an app to 25 kB of lists for 300 texts, as a stand-in for the mirror's link. The script `lists_fill_slow_link` measures that link itself, and takes its place.

@@ -33,6 +33,8 @@ const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(
 /// An app deposits its roster anew as it writes, and on a slow way the next text's copy would wait behind that. So there
 /// rosters' changes wait for the first of these after the last text, and at most for the second.
 const ROSTER_WAITS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
+/// There they also wait after a roster's own copy, so that one app's changes take about 1 kbit/s.
+const ROSTER_TIME_A_BYTE: Duration = Duration::from_millis(8);
 
 /// A sound holder has heard of a release by then.
 const HEARING: Duration = Duration::from_secs(1);
@@ -368,9 +370,13 @@ impl Mirroring {
             return self.put_off(cx, tag, &entry);
         }
         let turn = turn(cx, Some(original), node);
-        if matches!(turn, Turn::Urgent | Turn::Early) && node != cx.me && post::pace(cx, node) != Pace::LINK {
-            let [until, latest] = ROSTER_WAITS.map(|wait| cx.now + wait);
-            self.rosters_wait = Some([until, self.rosters_wait.map_or(latest, |it| it[1])]);
+        let wait = match original {
+            Original::Roster(_) => Some(ROSTER_TIME_A_BYTE * bytes),
+            _ => matches!(turn, Turn::Urgent | Turn::Early).then_some(ROSTER_WAITS[0]),
+        };
+        if let Some(wait) = wait.filter(|_| node != cx.me && post::pace(cx, node) != Pace::LINK) {
+            let [until, latest] = self.rosters_wait.unwrap_or([cx.now, cx.now + ROSTER_WAITS[1]]);
+            self.rosters_wait = Some([until.max(cx.now + wait), latest]);
         }
         self.holder(cx, node).give(original, original.rank(cx.custody), bytes, turn);
     }
