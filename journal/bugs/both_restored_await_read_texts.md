@@ -1,6 +1,6 @@
 # Texts that had been read showed as on their way after both ends restored
 
-**Found by** the tester t31, a model, in the last check of a record against the promises. 0.5.0 has it too. **It is open.**
+**Found by** a tester, which is a model, in the last check of a record against the promises. 0.5.0 has it too. **It is open.**
 
 **How it shows.** Both residents restore a backup, and a new text comes before the lost phone's last one. Nine texts that the reader's earlier device had shown are then pending.
 

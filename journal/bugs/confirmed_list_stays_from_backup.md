@@ -1,6 +1,6 @@
 # A group's list stayed marked as from a backup
 
-**Found by** the tester t31, a model, in the last check of a record against the promises. 0.5.0 has it too. **It is open.**
+**Found by** a tester, which is a model, in the last check of a record against the promises. 0.5.0 has it too. **It is open.**
 
 **How it shows.** A backup has a change to a group that no member had. After its restore a member takes that change, and the lists agree. The app still says that its list is from the backup.
 

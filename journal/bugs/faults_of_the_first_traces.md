@@ -1,4 +1,4 @@
-# Seven faults of the roster's first lists
+# Eight faults of the roster's first lists
 
 **Found by** a tester, which is a model, on real processes, within an hour of [that change](../traces.md). All were new with it, and no release had them.
 

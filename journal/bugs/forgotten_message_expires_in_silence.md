@@ -10,6 +10,6 @@
 
 **Tests.** The client's `traces.rs`, and `a_text_that_her_backup_lacks_gets_a_line_if_it_expires_and_none_if_it_arrives` in the engine.
 
-**Cost.** A node and its mirror each write a small record when a message is sealed, and another when it is settled. A restore at another gateway has one more text mailed to it. A node gives rosters 4 MiB in place of 2. The app's database has version 9.
+**Cost.** A node and its mirror each write a record of up to about 5 kB when a message is sealed, and another when it is settled. A restore at another gateway has one more text mailed to it. A node gives rosters 4 MiB in place of 2. The app's database has version 9.
 
 **Left.** An app that no roster reaches [can't know](../../docs/limits.md#backups-and-devices). A roster lists 64 messages.

@@ -1,6 +1,6 @@
 # A restored reader awaited a text that he had read
 
-**Found** by the tester t25, a model, in one of 13 restores under load. 0.5.0 has it too.
+**Found** by a tester, which is a model, in one of 13 restores under load. 0.5.0 has it too.
 
 **How it showed.** A text passed a photo and was delivered. Its reader then restored a backup, and saw "still on its way" for that text for good.
 

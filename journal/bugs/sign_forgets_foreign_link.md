@@ -6,7 +6,7 @@ Found by the model that listed the project's promises, as two pages that disagre
 
 **Cause.** `sign` kept only `data` from the earlier file.
 
-**Fix.** It also keeps each `foreign` link that the node still has, with its `dial` address. The first form of this went by the link's name, and the tester t29, a model, found that a renamed link still lost it. It now follows a link as nodes do. A key in the region file would have changed the plan's format for something that only the link's two ends need.
+**Fix.** It also keeps each `foreign` link that the node still has, with its `dial` address. The first form of this went by the link's name, and a tester, which is a model, found that a renamed link still lost it. It now follows a link as nodes do. A key in the region file would have changed the plan's format for something that only the link's two ends need.
 
 **Test.** `signing_keeps_the_relay_of_a_foreign_link_until_the_link_goes` in `crates/harbor/tests/undoing.rs`.
 

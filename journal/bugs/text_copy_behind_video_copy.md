@@ -20,4 +20,4 @@ That also ended the rule that kept files' copies off links under 44 kbit/s, whic
 **Tests.** `a_texts_copy_passes_a_videos_on_a_busy_slow_link` in `crates/lab/faults`, `a_photo_gets_a_copy_across_a_slow_link` in `crates/node/core`, and the script of this name.
 
 **It came back** once apps deposited a list of their unconfirmed messages as they wrote. The script lost its last text in 2 runs of 6, against none of 8 before. We took each list's copy to be holding the two messages that a slow way may have under way, but did not trace it.
-On such a way, rosters' changes now wait until no text has been copied for 4 s, and at most 60 s. The script then passed 12 runs of 12. The cost is that a changed roster is on one disk for that long, and its earlier form on two.
+On such a way, rosters' changes now wait until no text has been copied for 4 s, and for 8 s a kilobyte of the last roster's copy, but at most 60 s. The script then passed 12 runs of 12. The cost is that a changed roster is on one disk for that long, and its earlier form on two.

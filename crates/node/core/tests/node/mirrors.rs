@@ -180,6 +180,30 @@ fn what_was_released_is_neither_handed_back_nor_sent_on() {
 }
 
 #[test]
+fn a_flood_of_changes_to_a_roster_costs_a_slow_link_little_and_its_last_outlives_the_gateway() {
+    let link = "carrier = 'satellite'\nrate_bps = 19_200\ndelay_ms = 300";
+    let mut rig = Rig::new(crate::rig::region(&[64; 2], &[(0, 1, link)]));
+    let ann = rig.resident(0);
+    rig.run_s(30);
+    let list = |number: u16| {
+        bytes::Bytes::from(
+            [&[harbor_bundle::app::SINGLE_DEPOSIT], &number.to_be_bytes()[..], &[7; 5000]].concat(),
+        )
+    };
+    let before_bytes = rig.link_bytes;
+    for number in 0..300 {
+        rig.say(ann, ToNode::Deposit { sealed: list(number), replaces: false });
+        rig.run_ms(100);
+    }
+    rig.run_s(60);
+    assert!(rig.link_bytes - before_bytes < 25_000, "{}", rig.link_bytes - before_bytes);
+    rig.wipe(0);
+    rig.run_s(60);
+    rig.attach(ann, 0);
+    assert!(rig.apps[ann].heard.contains(&ToApp::Deposit(list(299))));
+}
+
+#[test]
 fn a_roster_of_any_size_comes_back_to_a_wiped_gateway() {
     for bytes in [100, 90_000] {
         let mut rig = Rig::line(&[64; 2]);

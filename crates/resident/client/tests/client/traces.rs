@@ -142,6 +142,8 @@ fn the_last_text_of_a_flood_is_reported_though_its_app_is_lost_at_once() {
     let mut world = World::friends();
     let backup = world.backup(A);
     let last = *Vec::from_iter((0..300).map(|_| world.send(A, B, "text"))).last().unwrap();
+    let list_bytes = world.deposits[&A].iter().map(bytes::Bytes::len).max().unwrap();
+    assert!(list_bytes < 6000, "{list_bytes}");
     world.restore(A, backup, true);
     world.wait(Draft::DEFAULT_LIFETIME);
     assert!(reported(&world).contains(&last) && reported(&world).len() == 64);
