@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, Body, DiskState, Message, MessageId, ResidentId, Step};
+use harbor_scenario::{Action, Body, DiskState, Message, MessageId, ResidentId, Step, What};
 use harbor_sim::{Status, Tap};
 use harbor_store::MemoryDisk;
 
@@ -155,4 +155,25 @@ fn questions_after_a_call_grow_rarer_though_each_is_answered() {
 #[should_panic(expected = "was never shown")]
 fn known_issue_mail_finds_an_evacuee_whose_county_has_gone_with_all_its_heirs() {
     play_open("820093");
+}
+
+/// Her county's one gateway is destroyed, and a disk then hangs for a while in a neighbouring county.
+#[test]
+#[should_panic(expected = "never reached her")]
+fn known_issue_mail_finds_an_evacuee_after_a_disk_has_hung_beside_her_lost_county() {
+    let script = load_open("913551");
+    let mut steps = Vec::from_iter(script.scenario.timeline().expect("a timeline").flatten());
+    // It still waits after three days, which take far longer to play.
+    steps.last_mut().expect("an end").at = Duration::from_secs(6 * 3600);
+    let outcome = harbor_sim::play(&script.scenario.with_steps(steps), &script.settings.options(), &mut ())
+        .expect("it plays");
+    let is_hers = |what: &What| matches!(what, What::Shown { place, .. } if place.to == ResidentId(0));
+    assert!(outcome.history.iter().any(|event| is_hers(&event.what)), "the text never reached her");
+}
+
+/// The sender's app is put back unnoticed, and its two lives use the same numbers.
+#[test]
+#[should_panic(expected = "a gap hidden")]
+fn known_issue_no_gap_is_wrongly_hidden_after_a_sender_is_put_back() {
+    play_open("913160");
 }
