@@ -16,6 +16,8 @@
 
 **What failed.** The neighbours' time alone left out a node whose neighbours are radios, as those don't tell their clocks to one that is ahead. Trusting that time with no second witness would lose a true order beside a slow neighbour, which `a_slow_neighbour_costs_no_warning_from_before_its_alerter_left` forbids.
 
+The script then passed on a busy machine and failed on a quicker one. A plan that was published within a second of its signing seemed to have come before it, as a node reads its clock to the second, and the copy was then taken for an earlier departure's. A copy may now be as early as two sound clocks can differ, which `a_copy_counts_though_the_nodes_clock_was_a_second_behind_the_signers` tests.
+
 **What is left.** A node that was fast and has restarted still takes the warning if it had no neighbour's time in the earlier run, or if it was put right and more time has passed than it was fast by. It then has the same readings as a node that was right. The script with `FAST=1` shows the first, as it cuts the link before that has come up, and passes with a pause of 8 s there. `known_issue_a_former_alerter_cannot_warn_at_a_fast_node_that_was_put_right_in_a_long_outage` shows the second.
 
 **Cost.** A new kind of record, for a node that was ahead of its neighbours.

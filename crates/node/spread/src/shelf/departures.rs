@@ -80,10 +80,12 @@ impl Departures {
         self.0.get_mut(&key).map(|it| (it.heard, it.heard_at) = (Some(heard), None)).is_some()
     }
 
-    /// From a copy, for a store that has lost it. One from before the plan may be of an earlier departure.
+    /// From a copy, for a store that has lost it. One from before the plan may be of an earlier departure,
+    /// unless it is only as early as two sound clocks can differ.
     pub fn take_in(&mut self, key: ResidentKey, heard: Heard, changes: &mut VecDeque<Change>) {
         let is_lost = |it: &Departure| {
-            (it.heard.is_none() || it.heard_at.is_some()) && it.signed_s <= heard.unix_s.into()
+            (it.heard.is_none() || it.heard_at.is_some())
+                && excess_s(it.signed_s.cast_signed() - i64::from(heard.unix_s)).is_none()
         };
         if self.0.get(&key).is_some_and(is_lost) && self.recall(key, heard) {
             changes.push_back(heard.keep(key));
@@ -111,5 +113,21 @@ impl Departures {
                 || by_neighbours_s <= begun_s && (is_younger || has_gone_back)
         };
         *signed_s <= begun_s.into() && heard.is_none_or(is_later) && alert.alert().warning.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_counts_though_the_nodes_clock_was_a_second_behind_the_signers() {
+        for (unix_s, is_taken) in [(99_999, true), (10_000, false)] {
+            let key = ResidentKey([7; 32]);
+            let mut departures =
+                Departures([(key, Departure { signed_s: 100_000, ..Departure::default() })].into());
+            departures.take_in(key, Heard { unix_s, lead_s: 0 }, &mut VecDeque::new());
+            assert_eq!(departures.records().count() == 1, is_taken);
+        }
     }
 }
