@@ -1,6 +1,36 @@
 # Each release against the one before
 
-## The fixes after 0.5.0 against 0.5.0
+## 0.6.0 against 0.5.0
+
+0.6.0 fixes bugs, and adds no feature. [The changelog](../CHANGELOG.md) says what was fixed, [bugs/](bugs) has a file for each, and [the README](../README.md#known-issues) lists what is still open. Each round of testers, all models, still found new bugs, the last one three.
+
+The last checks ran at ffd3d5e1, but for some of the seeds. One later fix, to [a wiped node's record of a former alerter](bugs/unlisted_alerter_sounds_after_wipe.md), had only its own tests.
+
+| check | result |
+| --- | --- |
+| A record of clients' requests against 195 promises, by a model that wrote none of the code | 185 held, none broke, and 10 were not covered. The record had 5,357 messages, 523 calls, 83 alerts and 440 faults. An earlier run on more seeds had found [false reports](bugs/delivered_texts_reported_forgotten.md), which are fixed, and two bugs that are open |
+| Fresh fault seeds, half with `borders` and `takers` | [11 failed](checks/last-seeds.md), three of them with a message that was never shown |
+| `checks/upgrade` | It passed five times from 0.4.0 and five times from 0.5.0 |
+| `harbor demo` | Every promise held |
+
+This is `storm --modem sx1262` on 750 real processes, ended at 160 s. The builds took turns on an AMD EPYC virtual machine with 32 cores, with no real-time priority. Its host was short of processors in the first run of each. No run broke a promise.
+
+| | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| Emergencies by radio, p99, s | 7.0, 3.6, 4.0 | 9.1, 3.4, 3.9 |
+| The slowest of them, s | 15.8, 4.9, 4.9 | 18.6, 5.7, 5.3 |
+| "Saved", p99, ms | 289, 41, 44 | 889, 45, 47 |
+| Messages that need no radio, p99, ms | 269, 35, 39 | 1,347, 37, 190 |
+| The slowest of those, s | 3.7, 1.9, 4.7 | 13.5, 2.8, 10.6 |
+| Processor time, s | 1,818, 1,483, 1,517 | 2,062, 1,972, 1,904 |
+| The largest node's memory, MB | 27.3 to 27.6 | 30.5 to 31.2 |
+| The largest store, MB | 2.2 to 2.4 | 2.9 to 3.3 |
+
+So the fixes cost about 30% more processor time. Most of that came with the last day's, probably with [the lists of unconfirmed messages](traces.md), as a build just before them cost 5% more than 0.5.0.
+
+The slow messages that need no radio were all sent in the first seconds after the cut, between gateways whose way had been the fiber. A link is given longer to be silent after its node has run late, and 750 processes that start on one machine do. We take that for the cause, but did not confirm it.
+
+## On the way to 0.6.0
 
 This is the simulated `storm --modem sx1262` on seeds 1 to 3, alternately on an idle machine with 32 cores. Every run held, and left no text unshown.
 
@@ -20,8 +50,6 @@ This is `storm --modem sx1262` on 750 real processes, ended at 200 s. The builds
 | Messages that need no radio, p99, ms | 45, 37, 34 | **196**, 35, **172** |
 | The slowest of those, s | 5.6, 2.0, 1.9 | **10.9**, 2.9, **10.9** |
 | Processor time, s | 1,535, 1,555, 1,619 | 1,592, 1,604, 1,643 |
-
-The two worse runs for messages that need no radio are not traced.
 
 These were played once each on a busy machine, at cbae07ec but for `calls` and the fuzzers:
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The names](cap_cancel_for_named_place_ends_all.md) of all languages were pooled, so the cancellation seemed to have only some.
 
-**Fix.** Only the names in the warning's first language count.
+**Fix.** Only the names in the warning's language with the most names count.
 
 **Tests.** The script of this name.
 

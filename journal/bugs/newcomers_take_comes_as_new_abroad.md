@@ -6,7 +6,7 @@
 
 **Cause.** [No plan crossed a border](revocation_deafens_desk_abroad.md), so her app could not believe Cat's marks, and kept the words without them.
 
-**Fix.** From a gateway's letter, her app takes no new word that is settled only by marks which it can't believe.
+**Fix.** From a gateway's letter, her app takes no new word that is settled only by marks which it can't believe, unless another word of the call needs a person.
 
 **Test.** The script of this name, which failed without the fix.
 

@@ -14,4 +14,4 @@
 
 **Cost.** One round trip to the gateway for a reply that has waited.
 
-**What is left.** A host's gateway has no plan of her county, so a dispatcher who is dropped while she is abroad doesn't learn of it.
+**What is left.** A dispatcher who is dropped while abroad is [now mailed that plan](unlisted_reply_from_abroad_reaches_caller.md), with the exceptions that are given there.
