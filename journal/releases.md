@@ -9,7 +9,7 @@ The last checks ran at ffd3d5e1, but for some of the seeds. One later fix, to [a
 | check | result |
 | --- | --- |
 | A record of clients' requests against 195 promises, by a model that wrote none of the code | 185 held, none broke, and 10 were not covered. The record had 5,357 messages, 523 calls, 83 alerts and 440 faults. An earlier run on more seeds had found [false reports](bugs/delivered_texts_reported_forgotten.md), which are fixed, and two bugs that are open |
-| Fresh fault seeds, half with `borders` and `takers` | [11 failed](checks/last-seeds.md), three of them with a message that was never shown |
+| 9,900 fresh fault seeds, half with `borders` and `takers` | [11 failed](checks/last-seeds.md), three of them with a message that was never shown |
 | `checks/upgrade` | It passed five times from 0.4.0 and five times from 0.5.0 |
 | `harbor demo` | Every promise held |
 

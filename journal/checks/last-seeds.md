@@ -1,6 +1,7 @@
 # Fresh fault seeds on the code of 0.6.0
 
-A model traced the failures among 10,000 fresh seeds, of which 9,700 had been played when this was written. Those from 900000 have the default kinds of fault, and those from 910000 have borders and takers too.
+A model traced the failures among 10,000 fresh seeds. 9,900 were played to their end. The batches of 50 from 914300 and 914600 were stopped unfinished, with no failure so far.
+4,850 ran at ffd3d5e1, and the rest at 56e5ddfb, nine small fixes before it. Those from 900000 have the default kinds of fault, and those from 910000 have borders and takers too.
 
 "Earlier" says whether the build from before the last day's fixes fails the saved trial too. Version 0.5.0 passes the five late expiries that it was given, which shows little: its checker excuses a restored sender whose clock was ever put back.
 
