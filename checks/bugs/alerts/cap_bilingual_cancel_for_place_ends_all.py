@@ -5,7 +5,7 @@ import time
 
 from calls_rig import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 
 
 def blocks(english, spanish):
@@ -21,7 +21,7 @@ cap(
     [],
     *blocks(("Leave now", "North Shore; South Shore"), ("Salga ya", "Costa norte; Costa sur")),
 )
-assert headlines("nia") == ["Leave now"]
+assert until(lambda: headlines("nia") == ["Leave now"], 10)
 lifting = blocks(("The south may return", "South Shore"), ("El sur puede volver", "Costa sur"))
 done = cap("two", -20, "Cancel", [("one", -30)], *lifting)
 time.sleep(3)

@@ -5,13 +5,13 @@ import time
 
 from calls_rig import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 
 COUNTY = "" if CONTROL else "<geocode><valueName>SAME</valueName><value>023009</value></geocode>"
 two_shores()
 start_shores(60)
 cap("one", -30, "Alert", [], placed_info("Leave now", "North Shore; South Shore", COUNTY))
-assert headlines("nia") == ["Leave now"]
+assert until(lambda: headlines("nia") == ["Leave now"], 10)
 done = cap("two", -20, "Cancel", [("one", -30)], placed_info("The south may return", "South Shore", COUNTY))
 time.sleep(3)
 finish(

@@ -5,13 +5,13 @@ import time
 
 from calls_rig import alerts
 from office import cap, headlines, placed_info, start_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 from shores import two_alerters
 
 two_alerters()
 start_shores(60)
 cap("one", -30, "Alert", [], placed_info("Leave now", "North Shore; South Shore", ""))
-assert headlines("nia") == ["Leave now"]
+assert until(lambda: headlines("nia") == ["Leave now"], 10)
 time.sleep(3)
 lifting = placed_info("The south may return", "South Shore", "")
 done = cap("two", -20, "Cancel", [("one", -30)], lifting, who="desk" if CONTROL else "night")

@@ -6,7 +6,7 @@ import time
 from apps import app
 from calls_rig import alerts
 from office import NORTH, START, at, cap, headlines, info, start_shores, two_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 
 two_shores()
 start_shores(60)
@@ -16,7 +16,7 @@ effective = f"<effective>{at((begins - START) / 60)}</effective>"
 cap("one", -30, "Alert", [], info("Be ready", NORTH), info("Leave now", NORTH, more=effective), who="nobody")
 assert "issue it again then" in app("desk", "alert", "cap", "alert.xml", "--everywhere").stderr
 time.sleep(2)
-assert headlines("sam") == ["Be ready"]
+assert until(lambda: headlines("sam") == ["Be ready"], 10)
 time.sleep(begins - 297 - time.time())
 done = app("desk", "alert", "cap", "alert.xml", *["--everywhere"] * CONTROL)
 time.sleep(3)

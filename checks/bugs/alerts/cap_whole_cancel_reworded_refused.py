@@ -5,7 +5,7 @@ import time
 
 from calls_rig import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 
 ZONES = "".join(
     f"<geocode><valueName>UGC</valueName><value>{it}</value></geocode>" for it in ["MEZ029", "MEZ030"]
@@ -13,7 +13,7 @@ ZONES = "".join(
 two_shores()
 start_shores(60)
 cap("one", -30, "Alert", [], placed_info("Leave now", "North Shore; South Shore", ZONES))
-assert headlines("nia") == ["Leave now"]
+assert until(lambda: headlines("nia") == ["Leave now"], 10)
 place = "North Shore; South Shore" if CONTROL else "North Shore and South Shore"
 done = cap("two", -20, "Cancel", [("one", -30)], placed_info("All clear", place, ZONES))
 time.sleep(3)

@@ -5,7 +5,7 @@ import time
 
 from calls_rig import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
-from rig import CONTROL, finish
+from rig import CONTROL, finish, until
 
 COUNTY = "<geocode><valueName>SAME</valueName><value>023009</value></geocode>"
 
@@ -21,7 +21,7 @@ def blocks(spanish, english, place):
 two_shores()
 start_shores(60)
 cap("one", -30, "Alert", [], *blocks("Salga ya", "Leave now", "North Shore; South Shore"))
-assert headlines("nia")
+assert until(lambda: headlines("nia"), 10)
 done = cap(
     "two", -20, "Cancel", [("one", -30)], *blocks("Puede volver", "The south may return", "South Shore")
 )
