@@ -29,6 +29,16 @@ Each file records one design decision: the problem, the options that were tried 
 - [lifetime](lifetime.md): What else hung on 72 hours
 - [calls-at-gateways](calls-at-gateways.md): A call as one value that only gateways move
 - [dispatchers-abroad](dispatchers-abroad.md): Keeping a call alike for a dispatcher in another county
+- [restatements](restatements.md): A row in Family is in doubt until its owner has restated it
+- [alerts-across-borders](alerts-across-borders.md): Alerts that follow an evacuee
+- [alerts-say-what-was-meant](alerts-say-what-was-meant.md): An alert says what its alerter meant, and no more than is known
+- [incidents-by-readers](incidents-by-readers.md): Readers work out what an incident's files leave
+- [zones-in-incidents](zones-in-incidents.md): A cancellation's zones are a rule of its incident
+- [notice-board](notice-board.md): A notice board beside the alerts
+- [first-screen-map-and-bell](first-screen-map-and-bell.md): A call before the engine has loaded, roads beneath the plot, and ringing a closed page
+- [triage](triage.md): Putting the worst call first, and sharing calls among desks
+- [register](register.md): The register of who is safe
+- [post-office](post-office.md): Postcards to email and SMS
 
 ## The app and phones
 
@@ -62,6 +72,15 @@ Each file records one design decision: the problem, the options that were tried 
 - [whereabouts](whereabouts.md): Finding people who have fled
 - [crowds](crowds.md): Finding someone in a crowd within seconds, and bounding news of moves
 - [degraded-start](degraded-start.md): Starting a node with what still works
+- [one-writer](one-writer.md): One function changes a held bundle
+- [one-target](one-target.md): One function chooses a bundle's target
+- [turns](turns.md): A turn costs what changed
+- [standbys](standbys.md): A home keeps a standby of what it forwards
+- [saved-says-where](saved-says-where.md): "Saved" says on how many machines
+- [crowd-after-restart](crowd-after-restart.md): A full gateway hung when it restarted
+- [shelter-flood](shelter-flood.md): A shelter's flood thinned "Saved"
+- [door-of-a-shelter](door-of-a-shelter.md): A crowd kept itself out of a slow gateway
+- [slow-disk-answers](slow-disk-answers.md): A disk that is too slow to answer multiplied mail
 
 ## Routing
 
@@ -76,6 +95,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [border-pairs](border-pairs.md): One pair of modems for each border on a shared frequency
 - [spreading](spreading.md): Getting alerts and plans to every node
 - [health](health.md): Health reports over the radios
+- [stalls](stalls.md): Emergencies that wait with a way open
 
 ## Links and radios
 
@@ -91,12 +111,16 @@ Each file records one design decision: the problem, the options that were tried 
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other
 - [turns](turns.md): Whose texts go next on a crowded channel
 - [short-frames](short-frames.md): Shortening the frames around an emergency
+- [side-turns](side-turns.md): A frequency and a rate for each turn, and what honest physics changed
 - [lost-frames](lost-frames.md): Where an emergency's time goes, and what a lost frame costs it
 - [loss-repair](loss-repair.md): Resending against erasure coding
 - [scarce-duty](scarce-duty.md): Channels with 1% duty
 - [duty-record](duty-record.md): Keeping within the duty limit across a crash
 - [modem-drivers](modem-drivers.md): The drivers, and testing them without hardware
+- [side-physics](side-physics.md): Signals, shared frequencies and masts in the lab, and modems that retune
+- [heralds](heralds.md): Masts, and emergencies at a quicker rate
 - [modem-profiles](modem-profiles.md): How real modems differ from the ideal one
+- [shared-channel-keys](shared-channel-keys.md): Keys on a channel that counties share
 
 ## The operator's tools
 
@@ -107,10 +131,16 @@ Each file records one design decision: the problem, the options that were tried 
 - [signed-plan](signed-plan.md): Why nodes load a binary plan
 - [typed-files](typed-files.md): Whether serde can read the files that people type
 - [arm-builds](arm-builds.md): Static programs for ARM
+- [deputies](deputies.md): Carrying on without the office
+- [trucks](trucks.md): A truck with no timetable
+- [updates](updates.md): Updates with no outage
+- [low-batteries](low-batteries.md): A node that is running out of power
+- [limits](limits.md): The proofs of what no program can know
 
 ## Testing and measuring
 
 - [simulator](simulator.md): Playing the real code in virtual time
+- [five-thousand](five-thousand.md): Shards that wait only for their neighbours, and a design of 5,000 sites
 - [parallel-simulator](parallel-simulator.md): Shards on many cores, and apps on many machines
 - [emulator](emulator.md): Playing a scenario on real processes
 - [late-seeds](late-seeds.md): What made the slowest fault seeds take a day
@@ -126,6 +156,15 @@ Each file records one design decision: the problem, the options that were tried 
 - [scale](scale.md): What breaks first at 5,000 nodes
 - [baseline](baseline.md): The first version that kept the promises
 - [releases](releases.md): Each release against the one before
+- [earlier-figures](earlier-figures.md): The figures and targets of 0.4.0 to 0.6.0
+- [quicker-ci](quicker-ci.md): Overlapping the waiting in CI, and what bounds it
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes
+- [checks/changed-tests](checks/changed-tests.md): Tests that were changed after the losses were ended, read by a second reader
+- [checks/changed-tests-with-side-turns](checks/changed-tests-with-side-turns.md): The same for the changes that made side turns the default
+- [checks/office-and-register](checks/office-and-register.md): A lost office, a new terminal and the register, tried by a tester
+- [checks/updates-and-batteries](checks/updates-and-batteries.md): Updates, trucks and batteries, tried by a tester
+- [checks/rulings-on-limits](checks/rulings-on-limits.md): A model's rulings on changed tests, and on what no program can prevent
+- [checks/saved-family-alerts-triage](checks/saved-family-alerts-triage.md): A test of "Saved", Family, alerts and triage
 
 ## Bugs
 
@@ -145,6 +184,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/seeds](checks/seeds.md): 5,000 fresh fault seeds, and the cause of each failure that a model traced
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
+- [checks/seeds-of-the-families](checks/seeds-of-the-families.md): 2,899 more, a node that spun, and texts that waited for two hours
 - [checks/family-and-groups](checks/family-and-groups.md): What a model found in check-ins, groups and the longer lifetime
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
@@ -152,8 +192,11 @@ Each file records one design decision: the problem, the options that were tried 
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [checks/changed-tests-and-names](checks/changed-tests-and-names.md): A model's rulings on the tests changed since 0.4.0, and a call that lost its name
 - [checks/eased-tests](checks/eased-tests.md): A model's rulings on later changes to tests, and the post that reached a removed member
+- [checks/post-office-and-gateway](checks/post-office-and-gateway.md): What a model found in answers to postcards, and in wiping a busy gateway
 - [checks/guides](checks/guides.md): Where a model was stopped when it followed the three guides
 - [checks/mixed-faults](checks/mixed-faults.md): What a model tried on real nodes with three counties, full disks, restores and wrong clocks
+- [checks/bell-and-first-screen](checks/bell-and-first-screen.md): What a model tried on the bell, the first screen and the road map
+- [checks/engineer-and-advocate](checks/engineer-and-advocate.md): A model followed the operator's guide, and read the register for someone in hiding
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
 - [groups](groups.md): Why a group is a copy for each member, how its lists come to agree, and check-ins across the radios

@@ -44,11 +44,7 @@ The first two were only reckoned. The cost is that of naming a replaced run, abo
 
 ## A restored reader
 
-Her backup may lack a need, or the end of one. Repeating the needs alone doubled some and ended none. So the first check-in after his app hears of her restore ends all earlier needs, and those that stand are said again, in one commit.
-
-- It says that it is whole by having its part twice, and a repeat has it three times. A new kind of part would have made it unreadable to 0.5.0. A mark for "a need stands" would have shown in the length.
-- An app that was itself restored may have forgotten a need that she has. It ends none until its resident has, and her row stays in doubt.
-- An app that is put back unnoticed [learns that from its roster](bugs/put_back_app_ends_forgotten_need.md).
+Her backup may lack a need, or the end of one. Repeating the needs alone doubled some and ended none. Release 0.6.0 ended all and said those that stood again, and marked that by sending the check-in's part two or three times. [Restatements](restatements.md) have replaced that.
 
 ## Names
 

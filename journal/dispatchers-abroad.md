@@ -45,3 +45,20 @@ Any of her county's gateways can write to her, so only her home's is trusted wit
 **Cost.** One more text across the border for each change that she makes, and its acknowledgement. One to her for each change to a taken call of her desk, whether she is on shift or not, [unless a radio is on the way](bugs/absent_desk_abroad_fills_border_radio.md). A gateway of 0.5.0 leaves her letters unanswered until they expire, and an app of 0.5.0 declines the gateway's.
 
 **What is left.** An untaken call of over 399 bytes crosses as a text.
+
+## Letters that need no particular gateway
+
+**The problem.** Each letter was sealed between her key and her home's present key. Four bugs had that one cause: [her home's heir couldn't open her marks](bugs/heir_never_hears_marks_from_abroad.md), [a home with a new key could neither hear her nor send her the plan that names that key](bugs/renewed_home_key_deafens_desk_abroad.md), [a dropped dispatcher was never answered](bugs/unlisted_reply_from_abroad_reaches_caller.md), and [she didn't ask for the plan that a newcomer's marks needed](bugs/newcomers_take_comes_as_new_abroad.md).
+
+| option | why, or why not |
+| --- | --- |
+| Write to whichever gateway last wrote to her | It was tried, and failed: the heir had not written yet |
+| Send her letters in clear, as marks are signed | A host would learn who takes which call, and when |
+| One key for all of the county's gateways | It changes with each revocation of a node, so it has the same fault as her home's key |
+| **Sign each letter, name her plan in clear, and wrap its secret for her home and three heirs** | Chosen. Whichever node keeps her home's mail opens it, and any gateway can answer an old serial with the next step |
+
+Only the first and last were built. A step carries its gateway's public key, as a plan proves itself. She derives a letter's secret from her key and the letter's proof, so a new plan lets her seal it anew with nothing more stored.
+
+**Cost.** 98 bytes for each letter, 32 more for each gateway that may open it, and 32 for each step. A host learns the serial of her plan. A former dispatcher's key draws at most 16 steps an hour.
+
+**What is left.** If her home and its first three heirs are all lost, only her colleagues' apps hear her marks. Only her home is trusted with a former dispatcher's marks, as before. A close that can't be believed is now shown with its signer's name, and the call stays open.

@@ -102,3 +102,18 @@ code had wrapped, so the gap before it stayed pending for another 32 min. The im
 the age. Both allow for an outage in proportion to the lifetime, so a message with a short one now states the exact
 second. That is 5 B, and only while an earlier message has no receipt. At the default lifetime nothing changes, and an
 outage of over about 45 min can still make a gap turn missing late. It is never early.
+
+## What each envelope costs
+
+| envelope, by radio | sealed bytes beyond the packed text |
+| --- | --- |
+| An established text, or emergency | 21 or 23, and 1 more after message 16 or handle 11 |
+| A name, until a [start](../docs/internals/log.md#what-names-a-message) is confirmed, and on a draft that waits behind another | 3, once in a train |
+| The check of a draft that waits behind another | 6 or 7 |
+| The first message of a start | 2 more if the one before is unconfirmed, and 2 for its time to the second while the radios are idle |
+| A check-in with no words, in all | 23 |
+| A further text in a train | 1, and 2 for the train |
+| A first contact, or one as an emergency | 88 or 58 |
+| A receipt, or one that rides on a text | 17 or 7 |
+| A call with a ticket, or without | 34 or 64, and 5 more with a position |
+| An answer to a call, or one with a ticket | 21 or 43 |

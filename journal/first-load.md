@@ -37,6 +37,16 @@ The fixes after 0.5.0 took the count to about 1,620 kB, mostly for visits, group
 
 Further fixes took it to 1,655 kB. A gateway now packs each file at gzip's highest level, which gives 1,626 kB. It does so once after each start, so the first phone waits longer, by a time that was not measured on a Pi.
 
+The fixes after 0.6.0 added 61 kB to the engine at once, and three features were to follow. Browsers unpack nothing better than gzip over plain http, so the page now unpacks the engine itself, as it comes.
+
+| an engine of 3,916 kB | kB |
+| --- | --- |
+| `gzip -9` | 1,588 |
+| `xz -9e` | 1,237 |
+| The same with `lc=4,pb=0`, not kept | 1,233 |
+
+The decoder is `xz-decompress`, in the page's bundle and in the worker's. The build packs the engine, as a Pi would take too long. A prepared phone keeps the plain file, which it has in its cache and need not unpack at each start.
+
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 
 | | "s" | "z" |

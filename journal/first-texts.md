@@ -93,6 +93,21 @@ In the first half hour of `siege` 7401, the later texts' p99 is 127 s against 0.
 
 **The p99 on the grid is still 5% worse than in 0.4.0, and bytes bound it.** By second 2,300, texts and their tables had taken 4.04 MB against 3.62, for 2% more hops. Names and dates made each text longer, and first texts that leave alone cut the trains from 6,581 to 4,838.
 
+## A first text that waits for company
+
+We let a first text wait in a rush, and take a few bytes of later texts to the same person with it. [The patch is kept](../experiments/routing). These are `storm-third` on `grid` without local messages, one run each.
+
+| seed | bytes that may join, and the longest wait | p50 | p90 | p99 | first |
+| --- | --- | --- | --- | --- | --- |
+| 9101 | None | 750 | 1,286 | 1,588 | 804 |
+| | 45 B, 120 s | 729 | 1,188 | 1,446 | 940 |
+| | 80 B, 60 s | 721 | 1,218 | 1,488 | 903 |
+| 9102 | None | 825 | 1,498 | over 1,750 | 975 |
+| | 45 B, 120 s | 773 | 1,422 | over 1,750 | 1,056 |
+| | 30 B, 120 s | 753 | 1,392 | over 1,750 | 1,102 |
+
+All texts gain 3 to 9%, and the slowest first texts lose 8 to 17%. It would also let some second texts pass others' first, which the order promises not to do. So it was not taken. `storm-long` was not played with it.
+
 ## What bounds the misses
 
 The aim was 750 s for both the median and the first texts' p99 in `storm-long` on `grid`, 800 on `mesh`, and 650 and 900 on a coast. Only the coast's median meets it. `storm-long` on `grid` was not played, and is about a quarter slower than `storm-third`.

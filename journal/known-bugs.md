@@ -22,14 +22,14 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
 | `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a gateway's only link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. A second reader, which is a model, failed to refute [the proof](bugs/saved_on_one_disk_after_250_ms.md). |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
-| `revoked_mirror_and_wiped_ward` | Open | `known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | Saved mail is lost if a gateway loses its disk before it has the plan that revokes its mirror, and the senders stay away. [Its file](bugs/revoked_mirror_and_wiped_ward.md) has a cure that is not built. |
+| `revoked_mirror_and_wiped_ward` | Fixed | `mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | [Its file](bugs/revoked_mirror_and_wiped_ward.md) has the cure. |
 | `mirror_copy_gone_past_4_mib` | Fixed | `a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | [Its own file](bugs/mirror_copy_gone_past_4_mib.md) has the cause. |
 | `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
 | `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. A second reader, which is a model, failed to refute [the proof](bugs/sender_left_recipient_restored.md). |
-| `lying_twin` | Open | `known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` | A changed app that shares another's mailbox can claim their text at a wiped home, and it is lost if its origin goes too and its sender stays away. [Its file](bugs/lying_twin.md) has a cure that is not built. |
+| `lying_twin` | Fixed | `a_lying_twin_destroys_no_*` | A changed app that shared another's mailbox could claim their text at a wiped home. [Its file](bugs/lying_twin.md) has the cures. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
 | `store_in_memory_says_saved` | Fixed | `image_in_memory_says_saved` | [Its own file](bugs/image_in_memory_says_saved.md) has the cause. |
-| `browser_evicts_identity` | Open | `known_issue_an_identity_outlasts_a_browser_that_erases_its_storage` | A browser can erase a phone's identity and messages, as Safari does after 7 unused days and a private tab does when it closes. No fix was tried, as a page has no storage that its browser can't erase. |
+| `browser_evicts_identity` | Fixed | `phones/passkey.test.js` | A browser can erase a phone's identity and messages. A passkey now keeps a prepared phone's identity, and the rest is a limit. |
 | `two_lives_share_a_key` | Open | `known_issue_the_texts_of_any_number_of_lives_open_without_their_sender` | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. No fix was tried. Each further bit would only halve the chance. |
 
 ## Wrong answers
@@ -61,7 +61,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `stolen_alerter_key_cancels_any_alert` | Excepted | | It takes a stolen key, and colleagues must be able to end each other's alerts. |
-| `shared_channel_key_is_public` | Open | `known_issue_a_strangers_frames_are_turned_away_on_a_shared_channel` | On a channel that counties share, anyone with a modem can forge reservations, and so delay or divert mail. A cure needs a secret for the channel in treaties, which was not built. |
+| `shared_channel_key_is_public` | Fixed | `a_strangers_frames_are_turned_away_on_a_shared_channel` | [Its own file](shared-channel-keys.md) has the cure. |
 | `strangers_link_begins_a_call` | Fixed | `phones/visits.test.js` | [Its own file](bugs/strangers_link_begins_a_call.md) has the cause. |
 | `false_version_gets_the_call` | Excepted | | It takes a false hotspot, and the dialog warns that the gateway can read the call. |
 | `host_reads_foreign_walk_up_identity` | Open | `known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region` | A host that alters its page's code can take a walk-up identity from another region that serves the same address. No page can hide its storage from its own origin, and a false hotspot can serve any port. |
@@ -103,7 +103,7 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `call_promise_narrowed` | Not reproduced | `a_call_goes_on_while_only_a_dispatchers_app_has_it` | With the desk's gateway, its mirror and the caller down, the call went on once the dispatcher's app had another gateway. |
 | `texts_refused_over_share` | No bug | | The sender is told, nothing saved is lost, and the share keeps room for others. |
 | `calls_keep_72_hours` | Fixed | `a_call_has_the_lifetime_that_its_region_sets` | [Its file](bugs/calls_keep_72_hours.md) has the cause. |
-| `plain_kiss_passes_duty` | Open | `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` | A plain KISS modem on a busy channel can pass its legal duty, as its node takes a waiting frame to have left. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `plain_kiss_passes_duty` | Refused | `a_plain_kiss_modem_is_refused_where_the_law_limits_duty_unless_the_operator_accepts_it` | A plain KISS modem on a busy channel can pass its duty, so `sign` refuses one where the law limits that. [The limits](../docs/limits.md) name a cure for Direwolf alone, which is not built. |
 | `slowest_texts_worse_than_before` | Speed work | | Those texts wait for a full channel. |
 | `emergency_slowdown_understated` | Fixed | | The page on performance gives both sets of seeds. |
 | `late_folder_misdescribed` | Fixed | | The page on testing says which trials must pass. |
@@ -139,6 +139,6 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `text_lost_twice` | Fixed | `a_text_that_is_lost_twice_unnoticed_soon_comes_again` | That is where a node's hellos were lost. A loss that nothing at all shows still looks like a closed app. |
 | `restored_elsewhere_cannot_read` | Open | `known_issue_a_restored_app_soon_reads_a_newer_contact_though_no_disk_with_the_roster_is_left` | An app that is restored with no copy of its roster in reach takes 6 hours by radio to read a contact whom its backup lacks. |
 | `text_round_a_dropping_county` | Fixed | `a_text_soon_goes_round_a_county_that_passes_nothing_on` | [Its own file](bugs/text_round_a_dropping_county.md) has the cause. |
-| `crowd_slow_to_leave_dead_hub` | Open | `known_issue_a_crowd_soon_leaves_a_dead_hub` | When 100 people call through a hub that has died, their emergencies take 276 s at the median, against 31 s with no fault. [Two fixes](bugs/crowd_slow_to_leave_dead_hub.md) failed. |
+| `crowd_slow_to_leave_dead_hub` | Fixed | `a_crowd_soon_leaves_a_dead_hub` | [Two fixes](bugs/crowd_slow_to_leave_dead_hub.md) failed, and [stalls](stalls.md) has the cure. |
 | `town_on_one_channel` | Speed work | | The channel is full. |
 | `saved_takes_55_s` | Speed work | | The machines were too small for the burst. |

@@ -29,6 +29,23 @@ A wrong guess: it seemed enough that a link which comes up only adds to a node's
 
 A search for a distant target still visits every nearer district, so a gateway's work has not stopped growing with the region.
 
+## Mending a search
+
+In `front` on `shore`, a link goes each second, and each fact made every node search from nothing. A profile at 2,000 nodes gave that search about 13% of the time. We had not expected to find a second one that took more: the ways of letters were worked out for the whole map at each change, with no pace at all.
+
+| design | verdict |
+| --- | --- |
+| Keep a tree if the link is not in it | Not built. Fiber is nearly a tree, so most links are in it |
+| Undo the search back to the changed link | Not built. Of a second's facts the nearest decides, so little would be kept |
+| **Take back the ways through the changed segments, and go on from the nodes beside them** | Built. A better way to a node that was kept starts afresh, as a label depends on how its way began |
+| **Look at a node's channels only when a hop by air could be the cheapest** | Built |
+| **Search letters' ways only as far as they are asked, and cut them in the same way** | Built |
+
+The three together took `front` on `shore` 7, with 2,000 nodes and 20,000 residents, from 246 to 197 s of processor time up to second 200. That is one run each of a development build, with start-up included, on a machine with a load of 60. The old ways were switched on inside the new code, and the three were not measured apart.
+On 1,000 random maps with 200 rounds of faults each, mended trees reached just what a full search did, at its cost to within the choice of twins. Neither 5,000 nodes nor `harbor design` at that size was played.
+
+A priced tree is still searched afresh whenever prices change, which under load is every 2 to 10 s. Each batch of news also still makes a node walk all its waiting mail.
+
 ## News of fiber
 
 The study's trial told of fiber only within 12 km. We ruled that out by reasoning. A target that only fiber reaches would always have a doubtful link just beyond the horizon, and its mail would wander for ever. To count such links as gone would strand mail that has a way.

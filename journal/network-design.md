@@ -125,3 +125,23 @@ They are offered and not included, as no number of them is right for every count
 
 The tree ignores load, so it may send a town through a hop that a longer way would spare. In one European county that failed, hops at the limit of range
 had taken the one 10% frequency at the slowest tuning, which left a town on 1%.
+
+## Six invented counties
+
+Each row is one simulated run with seed 1 and the `sx1262` modem, on invented counties that `experiments/planner/counties.py FOLDER` writes. The CPU times are from a busy 32-core AMD EPYC
+virtual machine, so they are noisy. The other figures don't depend on the machine. The sample's waits are from a build on the way to 0.6.0, and the rest of this section is from 0.5.0.
+
+    harbor region import SITES.csv draft.toml --band BAND --range-km KM
+    harbor design draft.toml --jobs 3 --write region.toml
+
+| county | residents | `--band`, `--range-km` | cut off in the draft | and in the design | Wi-Fi links, modems | emergency p99 | text median | CPU time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [The sample](../docs/examples/county.csv) | 7,340 | `eu868`, 6 | 0 | 0 | 24, 15 | 1.9 s | 3.4 min | 106 s |
+| `european` | 21,949 | `eu868`, 6 | 12,976 | 0 | 41, 8 | 2.4 s | 3.5 min | 238 s |
+| `valley` | 13,952 | `eu868`, 6 | 3,964 | 0 | 47, 3 | 2.6 s | 4.4 min | 126 s |
+| `islands` | 10,998 | `us915`, 12 | 6,803 | 0 | 33, 9 | 4.4 s | 8.3 min | 186 s |
+| `sparse` | 4,976 | `us915`, 18 | 2,530 | 0 | 12, 40 | 5.8 s | 4 min | 124 s |
+| `split` | 8,745 | `us915`, 12 | 2,344 | 1,824 | 5, 17 | 1.8 s | 7.4 min | 83 s |
+
+The last two designs fail the test, and say so. In `sparse` one frame takes 1.6 s on the slowest channel, and `split` needs new sites. For all but the sample, the page says that chance could still turn the verdict.
+In Europe, towns that Wi-Fi can't reach may be left behind modems at 1% duty, and the page then says how long the links must be.

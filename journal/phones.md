@@ -87,3 +87,62 @@ Building the engine with `opt-level = "z"` saves 88 kB of 1,164, which is 0.14 s
 
 The brake was weaker than we thought. Stopping the browser for three quarters of the time slowed a loop 2.5 to 2.7 times on a quiet machine, so the measurement now finds its own setting.
 At that weaker setting and on a quiet machine, the work above took the start from 2.32 s to 0.52 s (1.18 s for the engine's own list), and Saved from 143 to 104 ms on a walk-up phone and from 132 to 100 ms on a prepared one.
+
+## WebKit
+
+WebKitGTK 2.50 was tried outside CI. The walk-up page sent a call, showed the answer and outlasted a reload. That build has no private file system and no WebRTC, so the prepared app said that the browser can't keep its data.
+
+## The page, measured
+
+The phones' figures are of a release build, on a 32-core EPYC that ran nothing but these benchmarks, up to four at once. Run each in `crates/resident/page/phones`, after this:
+
+    cargo build --release -p harbor -p harbor-bench --bins --example shelter
+    export HARBOR=$PWD/../../../../target/release/harbor
+
+### One phone
+
+    ./isolate.sh node measure.js
+
+Chromium is behind one deep queue at 5 Mbit/s. Its own throttle spares workers, so the whole browser is stopped for most of every few milliseconds, until a test loop runs four times slower. A real phone may differ either way.
+
+| | target | median (range) |
+| --- | --- | --- |
+| Walk-up, from first load to the first form, of 5 | 1.5 MB | **1.63 MB** of files and their headers, as `harbor-phone-access`'s test counts them. 3.4 s (3.3 to 3.5) |
+| The same, until a script has had an emergency saved | 5 s | 4.2 s (4.1 to 4.3) |
+| Prepared, offline start with 10,000 messages until the last list shows, of 5 | 1.5 s | 0.86 s (0.81 to 0.87) |
+| The same, until the engine has started and drawn it afresh | | 1.8 s (1.7 to 1.9) |
+| Send until Saved, walk-up, of 40 | 0.2 s | 0.14 s (0.10 to 0.18) |
+| Send until Saved, prepared, of 40 | 0.2 s | 0.13 s (0.11 to 0.43) |
+| Walk-up again, beside 50 downloads that fill the Wi-Fi | No delay | 0.17 s (0.14 to 0.20), **which is 0.03 s more** |
+
+The times here and for a crowd are of 0.3.0, whose first load was 1.32 MB. On a machine with a load of 77, 0.5.0 showed its first form after 4.1 s, and had the emergency saved after 6.0 s.
+
+`./isolate.sh node first-look.js` has a Wi-Fi of 600 kbit/s, an alert, 20 notices and no brake. In five runs the first screen showed them all after 1.3 to 1.9 s, against a target of 2. A call that was sent there had its desk's answer after 22.4 to 23.0 s, nearly all of which is the engine's download. That was a development build, on a machine with a load of 165.
+
+`./isolate.sh node distant.js` has a round trip of 200 ms and no brake. The phone showed its first form after 2.9 s, and the desk's answer to its call after 3.1 s in all. The target is 8 s.
+
+### A crowd
+
+    ./isolate.sh "$(dirname "$HARBOR")/examples/shelter" "$HARBOR" CASE
+
+These phones are not browsers. Each fetches the page over six connections, through a tunnel device with a round trip of 30 ms. Each figure is of one run.
+
+| `CASE` | what is timed | target | result |
+| --- | --- | --- | --- |
+| `crowd 60` | 60 phones load the page at once | 5 s | 0.9 s |
+| `crowd 60 --mbit-s 50` | The same on a capped link | 1.3 times its limit | 1.10 times: the first in 0.8 s, half in 7.4 s, all in 13.5 s |
+| `crowd 60 --mbit-s 5` | The same | 1.3 times its limit | 1.15 times: the first in 3.0 s, half in 73 s, all in 141 s |
+| `models 620` | A new phone, beside downloads of the text model | 2 s | 0.65 s |
+| `stalled 3000` | A new phone, beside stalled readers | 2 s | 0.3 s, and the same with `--hosts 3000` |
+| `silent 4300` | An emergency, beside silent connections from its own address | 1 s | 0.23 s |
+| `files 2000` | Apps attach on loopback, each with two 60 kB files waiting | 128 MiB, and given back | From 18 MiB to 63 at most, 47 once they are idle, and 24 once they have left |
+| `files 2000 --channels` | The same over data channels | The same | 91 MiB for as long as they stay, and 28 once they have left |
+
+With no files (`--each 0`), the idle apps take 34 MiB, or 64 over data channels. A channel that has carried a file keeps the room that its SCTP queues grew to, but none of the file's bytes.
+At this round trip, downloads left a median of 29 ms in the queue at 50 Mbit/s (p99 67 ms), and 24 ms at 5 Mbit/s (p99 211 ms).
+
+### A laptop
+
+`MESSAGES=10000 node --test browser/long.test.js` opens a conversation of 10,000 messages in 40 to 65 ms, with a release build. `CALLERS=5000 node --test browser/crowd.test.js` loads a desk with 5,000 open calls
+in 0.6 s, and exports its log in 2.8 s. In both, a search or a click takes at most 0.3 s. These were timed with 0.2.0 on a busy machine.
+The second also times the queue, a search and the road map, whose target is 0.2 s. With a development build at a load of over 80, they took 0.23 to 0.25 s, 0.31 to 0.40 s and 0.18 to 0.41 s, and no less with 210 calls. `harbor app calls` took 0.64 to 0.76 s, against a target of 1. Run them in `crates/resident/page`.

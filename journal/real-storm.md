@@ -58,6 +58,6 @@ Later commits changed long urgent turns, rounds and passing mail, and were not m
 | `storm-crashes` | Emergencies' p99, and unshown | | 13.9 and 553, 17.6 and 291 |
 | The town of 189 modems | Emergencies' p50 and p99 | | 41 and 93, 48 and 120, 44 and 93 |
 
-[The manual](../docs/performance.md#a-real-storm) has the other stories.
+[The manual](earlier-figures.md#a-real-storm) has the other stories.
 
 **Emergencies got slower** in `storm`, `pests` and `hotline`, which none of these changes was meant to allow. [quicker-hop](quicker-hop.md) has the cause, and what was won back. The slowest texts also wait longer, for [first texts](first-texts.md) and for the bytes that right dates and names took.

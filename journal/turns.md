@@ -1,86 +1,86 @@
-# Whose texts go next on a crowded channel
+# A turn costs what changed
 
-## The problem
+**Letting parts sleep and sparing the disk's threads saved 10 to 15% of the processor time. The target was 60%.** What is left is spread thinly, and most of it is paid for each wake-up. So the next gain must come from fewer packets and fewer modem events.
 
-Slots give each member about as many turns. A hilltop relay with thousands of texts then gets no more turns than a house with five, and fewer if it can't
-hear the answers that others count from. A study at 82f0390 took three coasts from 4,126, 4,761 and 4,485 s to 2,747, 3,244 and 3,134 with three changes together,
-none of which worked alone. One was towns with no hidden terminals, which was an oracle. Longer turns and smaller headers had saved only 0.8%.
+## The problem, and how we knew
 
-A trial (5643638) therefore gave turns by backlog. A request said that its sender had more than 14 frames waiting, and everyone with fewer stood back. It also held
-texts back that were far newer than the region's oldest, and made small queues wait longer for company on a crowded channel. It gained 8% at the median.
+A message took about six times its roofline of 0.64 ms. We played the first 80 s of the reference `storm-third`, with 26,000 messages on 250 processes, and read each thread's counters from Linux. This is a release build from before these changes, on a machine that others kept busy.
 
-## Options
+| threads | processor time, s | wake-ups |
+| --- | --- | --- |
+| Gateways' loops | 77 | 590,000 |
+| Gateways' syncs and writes | 26 | 675,000 |
+| Radio nodes' loops | 20 | 196,000 |
+| Radio nodes' modems | 15 | 324,000 |
+| All | 150 | 1,958,000 |
 
-The p99 of ordinary texts in `storm-third` on an SX1262, in seconds. [turns.patch](../experiments/radio-replay) has the switches. The router changed between the
-tables, so compare only within one. A coast's figure jumps by about 1,700 s when its last texts miss the first hour's duty.
+A trace of one gateway showed a write that woke one thread and was waited for, a sync that crossed two more, a `statfs` for each letter to a mirror, and an `epoll_wait` for each yield. In the simulator, the two sides of the mirror were the dearest functions of the node, and no function of the node had over 2%.
 
-| design | one frequency, mean of seeds 81 to 84 | `shore` 12 | 13 | 14 | 16 |
-| --- | --- | --- | --- | --- | --- |
-| Turns by backlog | 5,470 | 5,106 | 3,239 | 5,570 | 4,288 |
-| And by the region's oldest | 5,170 | 4,187 | 2,102 | 1,688 | 4,086 |
-| Neither | 6,090 | 2,138 | 2,202 | 1,781 | 3,797 |
-| Neither, and no longer wait for company | 6,270 | 2,262 | 2,113 | 1,866 | 2,178 |
+## What changed
 
-The trial's rule about the oldest had never run: a wrapper round the backlog did not pass that question on. Without it, a steady backlog of new texts starved
-a house's few old ones for an hour.
-
-| by the region's oldest, and | one frequency, mean of seeds 83 and 86 to 90 |
+| change | where |
 | --- | --- |
-| Small queues stand back for a backlog, for 20 minutes at most | 5,420 |
-| Nothing more | 5,490 |
+| All parts sleep through a turn that is only a carrier's. The two sides of the mirror sleep through any that has nothing for them | `core/src/naps.rs`, `node/turn.rs` |
+| A letter on a link no longer moves the radio's revision, which had each station look through its queues | `routing/src/gossip` |
+| A sweep for a few mailboxes sifts the packed entries by hint | `core/src/upkeep/sweep.rs` |
+| Plain receipts, deposits and the clock wait up to 50 ms for another's sync | `store/src/store/lazy.rs` |
+| A turn's appends and its sync reach the disk's thread in one message, and the loop yields only when it has more to do | `daemon/src/data/writer.rs`, `driver.rs` |
 
-So age does what the backlog was meant to do, and we deleted that rule, a bit on the air and 130 lines. Age stayed for one commit (9a4e942). We had judged it only by the burst's texts, and the others paid:
+These are single runs of development builds, played side by side at a load of over 300 on 32 cores.
 
-| median wait of later texts, s | `siege`, grid | `pests`, `shore` | `hotline` | `storm-third`, one frequency | and the burst's p99 there |
+| | before | after |
+| --- | --- | --- |
+| The simulator, s. It has the first four changes | 49.0 | 41.7 |
+| All nodes, s | 120 | 108 |
+| Gateways' loops, s and wake-ups | 50, and 170,000 | 46, and 121,000 |
+| Gateways' syncs and writes, s and wake-ups. Only the last two changes touch them | 8.2, and 188,000 | 6.2, and 120,000 |
+| Radio nodes' loops, s. They gain mostly by the first change | 30 | 24 |
+| Flash written, MB | 279 | 276 |
+
+The changes were not timed one by one. The disk was so slow in that run that nearly every write shared a sync already, where the run above wrote 502 MB. So it says nothing of what the 50 ms saves on a quick disk.
+
+## What bounds the rest
+
+A release build on 250 processes took 4.2 ms for each of 27,000 messages. Gateways' loops had 44% of that, the lab's apps and links 25%, radio nodes 19%, and gateways' disks 11%. No function of the product had over 1%. Callgrind counts under a million instructions of all nodes for a message, which a warm core runs in about 0.3 ms. We infer that most of the time goes to caches that are cold after each wake-up. This machine has no counters that could show it.
+
+So we tried fewer wake-ups. These are single runs of a development build, one after the other, on a machine at a load of 105 to 135. Each is 16 s of the burst of `storm-third --nodes 50`, with 2,068 messages.
+
+| between turns, between syncs, and added to the mirror's respite, ms | gateways' wake-ups | gateways' loops, s | all processes, s | flash for a message, KB | "Saved", median and p99, ms |
 | --- | --- | --- | --- | --- | --- |
-| Far newer texts go as receipts do | 2,041 | 1,653 | 582 | 3,250 | 5,170 |
-| They only leave 15% more of the duty (`junior.patch`) | | | 127 | 2,310 | 5,710 |
-| Neither rule (chosen) | 75 | 267 | 82 | 1,990 | 5,970 |
+| 0, 0, 0 | 24,400 | 6.8 | 13.6 | 11.6 | 20, 93 |
+| **0, 30, 0** | 25,600 | 7.5 | 14.5 | 8.1 | 25, 94 |
+| 0, 20, 30 | 25,700 | 7.2 | 14.4 | 9.2 | 22, 80 |
+| 10, 20, 40 | 13,600 | 6.0 | 12.5 | 9.1 | 52, 117 |
+| 20, 20, 50 | 6,600 | 5.0 | 11.5 | 8.2 | 91, 174 |
 
-One backlog anywhere held back new texts on every channel, most of which the old ones would never cross. On the coasts it gained the burst nothing that we could measure.
-So neither rule is left, and one frequency's burst takes about 15% longer than it could.
+- **Spacing the syncs stayed** (`store/src/store/lazy.rs`). The store writes about 1 KB for a message, and the rest is the block that each sync writes again. A slow card spaces its own syncs, so this helps only a quick disk. Its processor time was 6% higher, which one run can't tell from noise. Emergencies, mail from the air and writes of two blocks don't wait.
+- **Gathering turns lost** (`experiments/gathered-turns`). A quarter of the wake-ups saved only 15%, and made "Saved" over four times as slow. We had guessed 25 to 30%. An app that sends one text after another would wait at each step, too.
+- **Our first comparison was void.** Seven runs side by side starved each other, so all gathered their inputs and showed no difference.
 
-Hidden turns of 14 s in place of 7 carried 8% more in the replay, and took about 1% off the simulator's p99. They took later emergencies' p99 from 24 to 28 s, so turns stay at 7 s.
+Three more changes were not timed by themselves. Each figure is its share of a profile from before it.
 
-## Yielding only to a neighbour
-
-A trace of one frequency showed who was last: gateways in the middle of the map, which got one turn in 400 s while those on either side took turns that overlapped. Slots can't help a member that never finds the air clear.
-So, after [trains](trains.md), we tried age again, but only as far as a request is heard. Traffic that is far newer than the oldest that a neighbour has lately asked to send waits until the air has been clear for a while.
-
-| far newer by, s | remembered for, s | lull, frames | `storm-third` on `mesh` 84: burst p99 | later median | later p99 | `siege` on `mesh`: more unshown at 9,000 s |
-| --- | --- | --- | --- | --- | --- | --- |
-| No yielding | | | 5,845 | 1,793 | 5,493 | |
-| 300 | 600 | 6 | 4,736 | 2,817 | 6,233 | 16,777 |
-| 300 | 180 | 6 | 4,705 | 2,622 | 4,598 | 8,160 |
-| 600 | 180 | 8 | 4,782 | 2,347 | 4,514 | 1,003 |
-| 900 | 400 | 8 | 5,033 | 2,266 | 4,750 | 1,016 |
-| **900** | **240** | **12** | 4,651 | 2,112 | 4,245 | 484 fewer |
-
-Seeds 82 and 83 went from 5,509 and 6,061 s to 4,356 and 5,126. In towns, where the gateways hear everyone, the first of those settings gained the burst nothing on two coasts, and doubled the later texts' median. So it applies only where no member hears all others.
-
-## What bounds it
-
-On one frequency a text of 41 bytes costs 150 ms of air, where 139 would be perfect. The busiest modems spend their hour's duty by 2,600 s, and the rest waits for the next hour.
-
-The grid's two fullest channels spend their time like this while the burst drains:
-
-| use | share |
+| change | share |
 | --- | --- |
-| Texts, sent for the first time | 76% |
-| Repeats | 6% |
-| Requests, polls and answers | 4% |
-| The slot between a turn's frames, in which an emergency cuts in | 4% |
-| Slots and timeouts between turns | 5% |
-| Lone news, with its slots | 4% |
+| A timed round of the sweep visits only the runs of 64 keys that are due (`custody/reviews.rs`). New routes still have it visit all | 29% of a node with 25,000 bundles waiting for a slow link |
+| A home's sum of its residents is kept up with each change, and not worked out for each heir | With its comparisons, 45% of the first start of 5,000 nodes |
+| Signals and the watchdog are polled only when they are woken | 3% of a gateway's loop, and 6% of a radio node's |
 
-Lone routine news now waits three times as long on a busy channel. On four seeds that gave 2,090, 2,237, 1,889 and 1,786 s, against 2,068, 2,529, 1,901 and 1,825. Turns of 19 s gave nothing
-more. `storm-long` needs a fifth less to reach 2,300 s on the grid, and channel access has at most a tenth left to give.
+The riders, desks and whereabouts still have no naps of their own. Callgrind gives them about 4,000 instructions of a turn, and the profile under 3% of all the time.
 
-`storm` on the grid ends 570 s after the fiber returns. Its channels are full until about 650 s with texts that were on their way, and photos and receipts follow. At 9929fcf it ended with 1 to 10 messages
-unshown and 126 to 623 unsettled. In the one run that we traced, nearly all of those were receipts for residents of radio nodes. We guessed that they were only waiting for company. Sending them at once on an
-idle channel left 297 and 263 unsettled on two seeds, against 357 and 163, so that rule was not kept.
+## No part may sleep through its work
 
-They were waiting for duty. Receipts and bulk leave twelve times what texts took in the last five minutes, so they stood still for five minutes after the last text, and for up to four more until that wait was reviewed.
-The forecast is now also held to what the whole channel carried in the last minute. Seeds 52 to 54 then settled by 815 s, where 52 had ended with 19 unsettled. With no forecast and no wait for company, it settled at 771 s.
-Seeds 101 to 106 ended with 2, 97, 0, 1, 0 and 1 unsettled, and one message unshown. On seed 102 one channel is busy to the end, with photos and receipts. Nearly four times as many photos are now accepted as at 221bba6. We did not trace the other three.
-In `storm-third` on the grid and two coasts, the texts' p99 went from 1,813, 1,783 and 1,938 s to 1,789, 1,712 and 2,029 s.
+A part that looks at some state unasked can miss a change of it. Two things guard against that. A nap ends at the first turn after a second, so a missed wake-up costs that long and no mail. And with the `accounts` check, the fault simulator drives a sleeping part all the same, at the time of its last turn so that no timer fires. If that stores or says anything, or brings a deadline forward, the trial fails.
+
+| what the check found | cure |
+| --- | --- |
+| We guessed that the router's epoch and its count of links cover all that a mirror asks of routes, and 4 of 24 seeds failed for the mirror's side | Any new fact wakes it, as does a ward that has begun or ceased to answer. We made both changes at once |
+| A timer that is dropped one turn late | That costs one needless turn, and the check allows it |
+| 28 of 2,899 fresh seeds failed. In the two that we traced, a release and an overdue answer came after their parts had had their turns | Both now ask for another turn |
+| A new rule had deposits look at the store's mark unasked, and 21 of 30 seeds failed | That is now an input |
+
+## What we ruled out
+
+- **An index of mail by mailbox.** A million bundles already fill the memory that they are allowed, and the sieve needs none.
+- **Putting off the write of a removal.** A process that is killed would then bring delivered mail back. Only the sync waits.
+- **Never waiting for an append,** as an earlier trial did. A full disk would then show only at the sync. So a large append, and any on a disk that is short of room or has failed, is still waited for.
+- **Letting a receipt wait that has come by radio.** Its sender holds the channel until the answer.

@@ -1,38 +1,40 @@
-# An alert's counted age overrules the clocks
+# A bundle says whether its age is whole
 
 ## The problem
 
-An app ended an alert if its own clock and its gateway's both said so. In fault trial 74000457 both were four days fast, and a new alert never sounded. The age could not be believed in their place, as it leaves out any time on a node that was off.
-That same shortfall broke the guess by which a reader knew an alert that was only dated again: it compared the two copies' ages.
+A reader has two clues to a message's age. The nodes' count misses any time on a node that was off. The sender's date is wrong if her clock and her gateway's are wrong together. The app believed whichever said older, as it could not tell an outage from a slow clock. Three open bugs came from that, each with a test that was expected to fail:
 
-## What was chosen
+- A slow sender's gap was called missing early.
+- A slow sender's text from after an unblock was folded.
+- A radio text from the last 20 minutes of a block had no label, if it lay on a relay that was off.
 
-In both cases somebody knew the fact, and didn't say it.
+## Options
 
-| change | what it gained alone |
+| option | why not, or why |
 | --- | --- |
-| An age says whether it is whole. The app notes how far its gateway's clock is ahead of the date and that age, and allows for it | The trial passes. So does its mirror image, where every clock near the signer is slow, which docs/limits.md had called unknowable |
-| A node stores that lead, if it has one | A fast gateway that restarts still sounds the alert for latecomers |
-| With no whole age, half of the neighbours' clocks will do. An earlier clock now answers a node that has just started | The alert sounds at a fast gateway that it reaches through a restart or by stick |
-| A whole age takes back time that the app had only guessed | Two clocks that leap while the app is closed no longer end an alert that is in force |
-| An app remembers that an alert has never been in force | It sounds at the next gateway, or when a clock is put right, and only once |
-| A second signing carries its first date, in 4 bytes | It never sounds twice. The guess had also swallowed a true reminder whose first alert lay on a dark node, and told of a cancellation twice |
+| Let only counted time end a lifetime | With right clocks, a sender would no longer hear of an expiry through an outage |
+| A signed time for the region | It proves only that a moment has passed, and a blackout stops its signer too |
+| Ask the reader's gateway whether it has restarted | It was built in 0.6.0, and is now deleted. It knows nothing of the relays before it |
+| Label every radio text whose 20 minutes touch a block | It would fold ordinary texts just after each unblock |
+| One bit on each bundle | Built first. The simulator then showed a text with a whole age of nothing that was 622 s old, at seed 6. A radio at 1% duty had sent its batch again, with the age that it was packed with |
+| Three states: whole, loose after a radio, and broken | Built next. A loose count overruled no date, so a slow sender's gap was still called missing early beyond a radio |
+| Pack a late batch again | It would resend fragments that have come, and duplicate a batch whose answer was lost |
+| A late poll states its batch's age | Built, and the third state is gone. It costs about 4 bytes, only if the first fragment left over 20 s after the packing. It has a tag, or any node could age a neighbour's mail |
 
-The signer calls an age whole only if none of its clocks says that it is later. Otherwise a CAP file from a slow laptop would outlast its own end, for which it relies on the readers' clocks.
+## How the state is kept
 
-## Options that were ruled out
+The origin sets it on a submission that follows an admission, so the app link needed no new field for that. A node's record has the state, but only the run that wrote the record reads it. So a restart, a mirror's copy, a stick and a restored disk all clear it with no code of their own. Comparing the record with the clock's last reading was not enough, as one rounds up and the other down, which seed 38 showed. A node that has had no turn for 150 s clears it too, as it may have been paused while bundles waited in its sockets.
 
-None of these was built.
+It costs no byte on IP links. On the air it is part of a message's style, which a batch states once. A table rounded ages down by a 64th on each hop, which is nine minutes of ten hours, so that now stops at 32 s.
 
-- **Only the age ends an alert.** Every solar gateway would sound yesterday's alerts as it woke, and no CAP file would end on time.
-- **Any one earlier neighbour will do.** A Pi with no clock of its own wakes with just the time that makes an old alert look new. That is far commoner than two fast clocks.
-- **The app keeps the age whole itself.** Its own time stands still while it is closed, so an alert would stay in force on a phone with no gateway. A lead over the wall clock goes on running.
+A draft can wait in a closed app, where no node counts. Its date then takes the long form, which a whole age never overrules. That form was used from 20 uncounted minutes, and is now used from 3, at a cost of up to four bytes.
 
-## What it costs
+A whole age still errs low while a link stalls. So it overrules only a date that is older by 6 minutes. `crates/lab/faults/tests/system/ages.rs` checks half that bound against the true time in 13 fault trials.
 
-Each symbol has one more byte. A captured node can call an old alert's age whole, which sounds it with a note in apps whose nodes never had it. A captured gateway could always do that to its own apps, by giving a slow clock.
-Time in a paused node's socket, or in the queue for a border, is not counted and doesn't break the age. That errs toward sounding.
+## What stays unknown
 
-## Changed tests
+A fast clock and a node that was off each make a message look younger. So a gap is timed only by a whole age that no date contradicts, or by a date and an age that agree, and otherwise the app says that it can't tell. To say so after every restart would have labelled most late texts of a storm. What remains is a sender and gateway who are fast by just as long as a node was off.
 
-The two `known_issue_` tests are now plain ones, with the same assertions.
+A restored app with no gateway, or with two clocks that were set back, can't know how long it was away, unless it runs on Linux and the machine has not been booted. Fault trials 700519, 700675, 800728 and 241000266 each had an expiry reported late for that reason. The app now says that it can't tell, and the checker takes that as a label only where a clock was wrong or no gateway was in reach.
+
+The label waits 10 s after a start. Otherwise each start on a doubted clock would write it and take it back.

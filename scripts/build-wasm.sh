@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Rebuilds the phones' engine and page, in built/ and bundles/ of crates/resident/page/web/phone. They are committed,
 # so that `cargo install` needs no second toolchain. Run this after any change to the engine or to what it depends on.
+# Given a folder, it makes built/ and bundles/ there instead.
 #
 # It needs clang-19, llvm-19, npm and micromamba, and installs the rest in $HARBOR_TOOLS.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+into=$(realpath -m "${1:-crates/resident/page/web/phone}")
 tools=$(scripts/toolchain.sh)
 BINDGEN=$(cargo pkgid wasm-bindgen | sed 's/.*@//')
 if [[ $("$tools/bin/wasm-bindgen" --version 2>/dev/null) != "wasm-bindgen $BINDGEN" ]]; then
@@ -32,7 +34,7 @@ build() {
         cargo rustc -q --locked -p "$1" --crate-type cdylib --profile phone --target wasm32-unknown-unknown --target-dir target/wasm
 }
 bind() {
-    local name=$1 built=crates/resident/page/web/phone/built
+    local name=$1 built=$into/built
     wasm-bindgen --target web --remove-producers-section --out-name "$name" --out-dir "$built" \
         "target/wasm/wasm32-unknown-unknown/phone/$2"
     # Copies of a generic function then lie within gzip's window of each other. The names themselves are dropped.
@@ -46,5 +48,4 @@ build harbor-qr
 bind scanner harbor_qr.wasm
 
 cd crates/resident/page
-npm ls esbuild >/dev/null 2>&1 || npm ci --no-audit --no-fund
-npm run --silent bundle
+npm run --silent bundle -- "$into/bundles"

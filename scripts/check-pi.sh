@@ -54,8 +54,10 @@ nft --check -f /etc/harbor/harbor.nft
 
 # Runs a unit's commands as systemd would.
 start() {
-    sed -n 's/^ExecStart=-\?//p' "/etc/systemd/system/$1.service" | while read -ra words; do
-        "${@:2}" "${words[@]/\/usr\/local\/bin\//}"
+    sed -n 's/^ExecStart=//p' "/etc/systemd/system/$1.service" | while read -r line; do
+        read -ra words <<<"${line#-}"
+        # One that begins with a hyphen may fail, as the kernel's settings do in a namespace.
+        "${@:2}" "${words[@]/\/usr\/local\/bin\//}" || [[ $line == -* ]]
     done
 }
 eventually() {

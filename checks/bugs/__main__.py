@@ -4,18 +4,21 @@ The scripts that open.txt names are expected to fail. Any other that fails makes
 """
 
 import argparse
+import json
+import math
 import os
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 RIG = HERE / "rig"
+SECONDS = HERE / "seconds.json"
 LIMIT_S = 900
 FIRST_PORT = "20000"
 
@@ -35,10 +38,12 @@ class Run:
     is_control: bool
     logs: Path | None
     open_bugs: frozenset[str]
+    seconds: dict[str, int] = field(default_factory=dict)
 
     def play(self, script: Path) -> Verdict:
         start = time.monotonic()
         has_passed, output = self.execute(script)
+        self.seconds[script.stem] = round(time.monotonic() - start)
         if self.logs:
             (self.logs / f"{script.stem}.log").write_text(output)
         last = output.strip().rsplit("\n", 1)[-1]
@@ -48,7 +53,7 @@ class Run:
             verdict = Verdict.MARKED_BUT_PASSED if has_passed else failure
         else:
             verdict = Verdict.PASSED if has_passed else Verdict.FAILED if has_verdict else Verdict.BROKE
-        name = f"{script.parent.name}/{script.stem} ({time.monotonic() - start:.0f} s)"
+        name = f"{script.parent.name}/{script.stem} ({self.seconds[script.stem]} s)"
         cause = "" if has_passed else f": {last[:400]}" if has_verdict else f":\n{output[-1500:]}"
         print(f"{verdict.value:7} {name}{cause}\n", end="", flush=True)
         return verdict
@@ -98,8 +103,9 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="groups or scripts; all of them if there are none")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
     # A script mostly waits.
-    parser.add_argument("--jobs", type=int, default=max(8, 2 * len(os.sched_getaffinity(0))))
+    parser.add_argument("--jobs", type=int, default=4 * len(os.sched_getaffinity(0)))
     parser.add_argument("--logs", type=Path, help="a folder for each script's whole output")
+    parser.add_argument("--save-times", action="store_true", help="note how long each took, in seconds.json")
     options = parser.parse_intermixed_args()
     if options.logs:
         options.logs.mkdir(parents=True, exist_ok=True)
@@ -107,11 +113,16 @@ def main() -> int:
     scripts = sorted(script for script in HERE.glob("*/*.py") if script.parent != RIG)
     open_bugs = frozenset[str]() if options.control else read_open_bugs(scripts)
     chosen = [script for word in options.names for script in choose(scripts, word)] or scripts
-    # An open bug's script waits out its whole limit, so those start first.
-    chosen.sort(key=lambda script: script.stem not in open_bugs)
+    # The longest start first, so that the others fill the time beside them. A new one may be long.
+    seconds: dict[str, int] = json.loads(SECONDS.read_text())
+    chosen.sort(key=lambda script: -seconds.get(script.stem, math.inf))
     run = Run(options.harbor, options.control, options.logs, open_bugs)
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = list(pool.map(run.play, chosen))
+    if options.save_times:
+        seconds |= run.seconds
+        kept = {script.stem: seconds[script.stem] for script in scripts if script.stem in seconds}
+        SECONDS.write_text(json.dumps(kept, indent=0, sort_keys=True) + "\n")
 
     def named(*wanted: Verdict) -> list[str]:
         return [script.stem for script, verdict in zip(chosen, verdicts, strict=True) if verdict in wanted]

@@ -61,7 +61,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             7 => deputy_batch(body),
             _ => body.to_vec(),
         };
-        rig.give(Input::Modem(CHANNEL, ModemEvent::Heard(frame.into())));
+        rig.give(Input::Modem(CHANNEL, ModemEvent::Heard(frame.into(), None)));
     }
     rig.finish();
 });

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use harbor_applink::{AppEnd, Gateway, Link, NodeEnd, Speech, VERSION};
+use harbor_applink::{AppEnd, Doorstep, Gateway, Link, NodeEnd, Speech, VERSION};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{GatewayClock, Packet, ToApp};
 use harbor_fuzz::{ME, pieces};
@@ -45,6 +45,12 @@ fn play(input: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     let raw = || pieces(input).map(<[u8]>::to_vec);
     assert_eq!(feed(AppEnd::dial(Instant::ZERO, [2; 32], plan.into()), raw()), 0, "a forgery passed");
     feed(node(), raw());
+    let (own, mut records) = (&keys[ME.index()], raw());
+    if let Some(mut doorstep) =
+        records.next().and_then(|first| Doorstep::new([3; 32], ME, &own.public(), &first))
+    {
+        records.for_each(|knock| _ = doorstep.hear(own, &knock));
+    }
 
     // Anyone can complete a handshake with a node.
     let builder = snow::Builder::new("Noise_NX_25519_ChaChaPoly_BLAKE2s".parse()?);

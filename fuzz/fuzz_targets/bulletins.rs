@@ -52,5 +52,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let base = Base { serial: 0, signed: &signed };
     assert_eq!(delta::apply(base, &delta::between(Some(base), input)).as_deref(), Some(input));
     assert!(harbor_alert::Signed::open(Bytes::copy_from_slice(input), [ResidentKey([1; 32])]).is_err());
-    _ = harbor_cap::Message::read(input);
+    _ = harbor_cap::Message::read(input, harbor_cap::Outlines::Needed);
 });

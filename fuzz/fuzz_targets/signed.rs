@@ -3,7 +3,7 @@
 #![no_main]
 
 use ed25519_dalek::SigningKey;
-use harbor_alert::{Alert, Dossier, Ledger, Nodes, Ruling, Signed, warnable};
+use harbor_alert::{Alert, Dossier, LATEST_VERSION, Ledger, Nodes, Ruling, Signed, warnable};
 use harbor_calls::{Replica, Row};
 use harbor_client::{Body, Part};
 use harbor_fuzz::{MAP, ME, NEIGHBOUR, pieces};
@@ -11,7 +11,8 @@ use harbor_fuzz::{MAP, ME, NEIGHBOUR, pieces};
 /// A dossier is masked, which a fuzzer can't guess. So what follows the alert's bytes is put into its source.
 fn alert(signer: u8, bytes: &[u8]) -> Option<Signed> {
     let (bytes, dossier) = bytes.split_at_checked(usize::from(*bytes.first()?) + 1)?;
-    let mut alert = Alert::decode(&bytes[1..])?;
+    let (version, body) = bytes[1..].split_first()?;
+    let mut alert = Alert::decode(1 + version % LATEST_VERSION, body)?;
     if let Ok(dossier) = postcard::from_bytes::<Dossier>(dossier) {
         alert.extras.source = Some(alert.extras.source.unwrap_or_default().with(&dossier));
     }
@@ -30,7 +31,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             1 => {
                 let body = Body::wordless().with_if_it_fits(Part::Group(bytes.to_vec()));
-                _ = (body.in_group(), body.role(), body.unpack());
+                _ = (body.in_group(), body.is_tiding(), body.unpack());
             }
             signer => {
                 if let Some(signed) = alert(signer, bytes).filter(|signed| ledger.admits(signed)) {

@@ -3,6 +3,8 @@
 //! Most parsers sit behind a tag that a fuzzer can't guess. So the targets play a neighbour who has
 //! its keys and says anything at all.
 
+mod neighbour;
+
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -12,8 +14,13 @@ use harbor_region::{ChannelId, NodeId, NodeKeys, Plan, Region};
 use harbor_stack::{Atlas, Config, Input, Output, Stack};
 use harbor_store::MemoryDisk;
 
+pub use self::neighbour::Neighbour;
+
 pub const NEIGHBOUR: NodeId = NodeId(0);
 pub const ME: NodeId = NodeId(1);
+pub const MAST: NodeId = NodeId(2);
+/// Its link makes the node a truck, if the two are up in turn.
+pub const FARM: NodeId = NodeId(4);
 pub const CHANNEL: ChannelId = ChannelId(0);
 /// A node that asks to be driven this often at one instant is in a loop.
 const MOST_DRIVES: usize = 10_000;
@@ -24,10 +31,13 @@ node = [
     { name = "me", kind = "gateway", storage_mib = 1 },
     { name = "mast", kind = "radio", storage_mib = 1 },
     { name = "ferry", kind = "gateway", storage_mib = 1 },
+    { name = "farm", kind = "gateway", storage_mib = 1, x_km = 20 },
 ]
 link = [
     { name = "wifi", a = "neighbour", b = "me", carrier = "wifi", rate_bps = 1000000 },
     { name = "quay", a = "ferry", b = "neighbour", carrier = "wifi", rate_bps = 9600, every_s = 600, for_s = 60 },
+    { name = "lane", a = "farm", b = "me", carrier = "wifi", rate_bps = 1000000 },
+    { name = "hop", a = "mast", b = "me", carrier = "wifi", rate_bps = 1000000 },
 ]
 
 [[channel]]
@@ -78,12 +88,15 @@ pub struct Rig {
 impl Rig {
     /// `None` if the node refuses the disk.
     pub fn open(disk: MemoryDisk) -> Option<Self> {
-        let (plan, atlas, keys) = (MAP.plan.clone(), MAP.atlas.clone(), MAP.keys[ME.index()].clone());
-        let config = Config { plan, atlas, id: ME, keys, seed: [1; 32], foreign_links: Vec::new() };
-        let now = Instant::from_micros(1 << 30);
-        let mut rig = Self { now, node: Stack::open(config, disk, now).ok()? };
+        let mut rig = Self::open_as(ME, disk, Instant::from_micros(1 << 30))?;
         rig.give(Input::Modem(CHANNEL, ModemEvent::Attached));
         Some(rig)
+    }
+
+    pub fn open_as(id: NodeId, disk: MemoryDisk, now: Instant) -> Option<Self> {
+        let (plan, atlas, keys) = (MAP.plan.clone(), MAP.atlas.clone(), MAP.keys[id.index()].clone());
+        let config = Config { plan, atlas, id, keys, seed: [1; 32], foreign_links: Vec::new() };
+        Some(Self { now, node: Stack::open(config, disk, now).ok()? })
     }
 
     pub fn empty() -> Self {

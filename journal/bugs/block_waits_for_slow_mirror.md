@@ -1,11 +1,11 @@
-# A block's second copy can wait for a minute on a slow link
+# A block's second copy could wait for a minute on a slow link
 
-**Found by** a tester, which is a model, on the release's code. **It is open,** and no fix has been tried.
+**Found by** a tester, which is a model, on the release's code.
 
 **How it shows.** Another resident's texts hold back the copy of a roster. If the gateway's disk and the blocker's phone are both lost 30 s after a block, her restored app lacks it.
 
 **Cause,** which was only read. [Rosters' copies wait for a pause in texts](text_copy_behind_video_copy.md). We kept that, as a saved text was otherwise lost to one fault.
 
-**What is left to try.** Make only the lists of unconfirmed messages wait, and not the rest of a roster.
+**Fix.** Only the lists of unconfirmed messages wait. The rest of a roster seldom changes, and goes at once.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.

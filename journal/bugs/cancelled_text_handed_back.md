@@ -12,4 +12,4 @@
 
 **Cost.** There is a new type of record, and those take under 1% of a store.
 
-**Left.** A mirror that is up for a minute while its ward is down still sends its copy on, as it can't know.
+**Later.** A mirror that is up for a minute while its ward is down still sends its copy on, as it can't know. The ward now drops that copy if it comes back there (`what_was_released_stays_so_although_its_mirror_has_sent_it_on_meanwhile`). It lets a repair pass, as an app that has gone back to a backup may want the message again. A reader who attaches while the ward is down still gets the text, and its sender's app says that it may still arrive.

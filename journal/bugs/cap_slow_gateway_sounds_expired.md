@@ -13,6 +13,6 @@ A first fix also needed the plan's date to be after the file's end. Plans are us
 
 **Cost.** Two clocks that are both fast outvote a right one. A laptop that is fast by more than a file has left, at a gateway that is slow, refuses it with the cause.
 
-**Still open, with no fix.** If the gateway reads a time at which the file was in force, the laptop a later one, and no other clock has been heard, then a slow gateway gives the app the same inputs as a fast laptop. Refusing would lose a true warning in the second case.
-The file is issued, and a caution says where it would sound. `known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone` shows it.
-A plan that is dated after the file's end changes nothing, as [a fast laptop may have signed it](cap_fast_signer_refuses_warning.md). `known_issue_an_expired_file_is_refused_at_a_slow_gateway_whose_plan_is_newer_than_its_end` shows that.
+**What no program can know.** If the gateway reads a time at which the file was in force, the laptop a later one, and no other clock has been heard, then a slow gateway gives the app the same inputs as a fast laptop. Refusing would lose a true warning in the second case.
+The alerter is asked for the time, unless the file was sent within the hour before the gateway's. It is then issued, a caution says where it would sound, and its card says that it may be out of date.
+A plan that is dated after the file's end changes nothing, as [a fast laptop may have signed it](cap_fast_signer_refuses_warning.md).

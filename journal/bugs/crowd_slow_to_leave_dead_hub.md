@@ -8,4 +8,4 @@
 
 **What failed.** Doubting a hub after overhearing six of others' polls go unanswered gave 260 s, and took the case with no fault to 41 s. Ending the doubt of a hub that is heard to answer others changed nothing, alone or with that. Why the houses still chose the dead hub was not found.
 
-**It is open.** `known_issue_a_crowd_soon_leaves_a_dead_hub` in `harbor-faults` shows it.
+**It is fixed,** as [stalls](../stalls.md) tells. The test is `a_crowd_soon_leaves_a_dead_hub` in `harbor-faults`.

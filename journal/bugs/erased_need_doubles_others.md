@@ -10,6 +10,6 @@
 
 **Cost.** A check-in's item has the optional field `repeats`. Nothing changes on the wire.
 
-**Left.** If she has erased her copy too, nothing matches it, so it stands blank beside its repeat.
+That left a request standing blank beside its repeat if she had erased her copy too. A repeat now [names its request by mark](../restatements.md), and `a_need_that_both_have_erased_stands_once` tests that.
 
 **Test.** `while_he_has_erased_a_need_his_others_stand_once_for_a_restored_reader`.

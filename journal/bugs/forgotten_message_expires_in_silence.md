@@ -12,4 +12,6 @@
 
 **Cost.** A node and its mirror each write a record of up to about 5 kB when a message is sealed, and another when it is settled. A restore at another gateway has one more text mailed to it. A node gives rosters 4 MiB in place of 2. The app's database has version 9.
 
-**Left.** An app that no roster reaches [can't know](../../docs/limits.md#backups-and-devices). A roster lists 64 messages.
+**Past 64 messages.** The list had one page, so a flood's earlier texts still expired in silence. It now has 16. A message's serial chooses its page, so none ever moves, and each page keeps its own stamp. Filling pages in order of age was weighed: one receipt would then change them all, and a stale page from another gateway could take a true report back. `every_text_of_a_flood_is_reported_though_its_app_is_lost_at_once` has 1,000 texts. A node now gives rosters 24 MiB, as 4,000 phones with 25 unconfirmed texts each need 8.
+
+**Left.** An app that no roster reaches [can't know](../../docs/limits.md#backups-and-devices). The list has room for 1,024 messages.

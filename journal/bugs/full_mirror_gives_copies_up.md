@@ -20,4 +20,6 @@ A tester, which is a model, then found that files, which then stopped at 65%, ne
 
 **Cost.** A mirror whose wards have no other holder refuses its own residents sooner. At worst copies take 63% of its store, which leaves 12% for its own texts. Copies of files take up to 57%, which leaves 13% for its own files. Each letter to a ward has one more byte. A ward of 0.5.0 doesn't move its copies.
 
-**What is left.** Second copies still give way where an emergency would otherwise find no room, as after a plan has cut the quota, and on a disk that is really full, which takes no write until they do. The ward then has no mirror with room, and turns to its second folder. `known_issue_mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut` shows the loss that can follow.
+**A cut of the quota.** That left emergencies no room at once, so the copies gave way. While a store holds such copies, a lower quota now takes effect only as it drains. `mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut` shows that.
+
+**What is left.** Second copies still give way where emergencies have filled the store, and on a disk that is really full, which takes no write until they do. The ward then turns to its second folder, and [tells its apps](../saved-says-where.md) that one machine has their messages.

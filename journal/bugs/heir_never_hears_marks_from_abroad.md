@@ -8,8 +8,8 @@
 
 **What was tried.** In 864f369a she also wrote to the gateway that had last written to her, if that was another, and answered its letter with whatever it lacked.
 
-**It is still open.** The script failed as before, so that is not the whole cause. Some 10 s after the home's death the heir had sent her no letter, and still had mail queued for the home. So it most likely did not yet count itself her keeper. No test showed that the attempt helped, so it was taken out.
+**That failed.** The script failed as before, so that is not the whole cause. Some 10 s after the home's death the heir had sent her no letter, and still had mail queued for the home. So it most likely did not yet count itself her keeper. No test showed that the attempt helped, so it was taken out.
 
-**What is left to try.** Let the heir write as soon as the home has left its island (`has_left_island`), straight to her shelter, and have her answer it as in that commit.
+**Fix.** [The heir opens her letters](../dispatchers-abroad.md#letters-that-need-no-particular-gateway), so it need not have written first. That alone still failed the script: the letter waited at the heir for a home that it had yet to give up, while it offered the call to Cat. So a gateway also reads each letter that passes through it.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.

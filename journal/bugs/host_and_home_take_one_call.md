@@ -15,4 +15,6 @@ They say it by a fifth byte of their nonce, which is zero, so a desk of 0.5.0 re
 
 **Cost.** One byte of such a call.
 
-**What is left.** Two counties' desks still don't see each other's marks. A copy that was sealed before its link dropped has no warning.
+**Later.** A copy that was sealed before its link dropped had no warning. It is now sealed anew under the same id, and a desk reads the warning from any sealing.
+
+**What is left.** Two counties' desks don't see each other's marks.

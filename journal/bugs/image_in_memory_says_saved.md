@@ -21,6 +21,6 @@
 Take two hosts that run the same virtual machine from the same image. One keeps the image on a disk behind a write cache with a battery, and the other in memory. A guest learns of its disk only from the answers to its requests, and their timing. Both hosts give the same answers, and either may answer a flush in microseconds or be slow for other reasons.
 So until the host loses power, a node does the same on both. If it says "Saved" on the first, it does on the second. Refusing every virtual or quick disk would end "Saved" on sound machines too. A file outside a container is the same case, where the container is shown neither its path nor its file system.
 
-After the reboot the node is one whose disk was wiped, so a mirror on another machine hands its mail back. `known_issue_a_lone_node_says_saved_only_on_a_disk_that_outlasts_a_reboot` has the case with no mirror, on a simulated disk.
+After the reboot the node is one whose disk was wiped, so a mirror on another machine hands its mail back. `a_lone_node_says_one_machine_whatever_its_disk_outlasts` has the case with no mirror, on a simulated disk.
 
 A second model suggests a guard for the careless case: a node in a virtual machine with no mirror could withhold "Saved" until its operator declares the disk lasting. That would be her word, and no evidence. It was not built, and the test above would not show it.

@@ -82,3 +82,10 @@ It fails on anything but lateness, a pass too.
 
 **The megabyte's windows, traced.** In one window of seed 2049995 the link is busy for most of its 15 s, with mail both ways. One end writes for 12.8 s, after 2.2 s of dialling and greeting. About 8 KB of that are pieces of mail, each with 188 B of wrapping to its 1,024. Custody marks take over 2 KB, at 168 B each, and the news of a fresh session about 1.5 KB. What is under way when the window closes is sent again.
 So that mail waits for a full link, and not beside an idle one. Trial 99001985 has a link of the same kind, and was not traced. Merging the marks that queue behind an end's own pieces might gain a seventh. It was not built.
+
+**Two saved trials became late again** when other changes altered their histories. Each had a cause that was older than those.
+
+| trial | cause | cure | hours, before and after |
+| --- | --- | --- | --- |
+| 8010918 | A full gateway refused its neighbour's mail both by link and by air. Each refusal by link reset the wait for the next try by air, and the answers to those took the duty that it needed to empty its store | Tries by air keep their own gaps (`core/src/transit/refusals.rs`) | 28.1, 3.7 |
+| 9082119 | Gateways with untaken calls asked other desks for room every 20 minutes, all day and ahead of all texts, at 1% duty. That was about 300 of their 471 notes | By radio the gap grows to half of the newest call's wait, up to two hours, and the question stands for longer (`core/src/apps/desks/room.rs`). A desk that restarts may so offer room up to two hours late, for calls that have waited for four | 24.4, 17.3 |

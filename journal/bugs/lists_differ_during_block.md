@@ -18,4 +18,6 @@ A member who is denied now sends that member her list once, after the wait that 
 **Why the second has no cure that keeps the block's secret.** Cai adds Dee as Ben removes Cai. In one story Ana takes the addition first. In the other she takes the removal first, and Dee's changed app says what it would in the first. Cai's signature is the same in both.
 Ben must list Dee in the first story, and must not in the second, or anyone who is removed could plant a member. Only something that Ana's app makes after his removal tells them apart, and it would show him that her app has run. An earlier note here said that signed additions would cure these three, and they would not.
 
-**Test.** `known_issue_lists_agree_during_a_block_with_no_further_post`.
+**What he is told.** The newcomer sends her list to whoever denies her. His app then probes every member, and names her as someone whom the list may lack until each has confirmed a word. The blocker's app does nothing new. That covers all four trials in which she lists him. In the other eight, each of his posts says that she has not confirmed it. A token from the blocker, which the newcomer would fetch and show him, would be deniable, but he could then make the blocker's app prove that it runs.
+
+**Tests.** `a_blocked_member_is_told_of_everyone_whom_his_posts_miss` and `a_claim_to_be_a_member_is_shown_only_while_some_member_is_silent`.

@@ -1,6 +1,6 @@
 # A twin whose app lied could end another's message
 
-**Found by** a model, as what [the fix for twins at an heir](twin_takes_mail_at_heir.md) had left. **One case is [a limit](../../docs/limits.md#nodes-and-their-disks).**
+**Found by** a model, as what [the fix for twins at an heir](twin_takes_mail_at_heir.md) had left. It was ended in three steps, which follow in order.
 
 **How it showed.** A resident with another's hint said "taken" to that person's text, and the text's origin was then lost. The text was gone at a home that had been wiped, at an heir that was over a quarter full,
 and where the home came back only by radio.
@@ -35,3 +35,15 @@ Two more cures were weighed later, and not built. A home could set aside what is
 That needs new forms of the envelope and of "taken", and 16 bytes for each message. It has not been built, so the bug is open.
 
 A shorter lock was weighed last. The sender's app would add a few bytes of a hash of the bundle's id and the recipient's key, which a node checks against the key that an app has proved. That needs no secret on the reader's side. But it lets any node test a guess at the recipient, and it too changes the app's link, the store's record and both wire formats.
+
+**That shorter lock is now built, for IP links alone.** It has 2 bytes, which fit the spare ones in a store's record, and apps are not shown it. So a liar can't make a key that fits, and each guess costs him an attachment with a new key of that hint. On the air it would cost about 3% of a text and some secrecy, so radios leave it behind. `a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` tests it.
+
+**Mail that has come by air is now kept** (`core/src/apps/unproven.rs`). That is the cure which we took out above, with its three faults mended:
+
+| objection | answer |
+| --- | --- |
+| A gateway keeps all its residents' read mail | It keeps only what has no check, which is what took the air. Anyone in range could have recorded those same sealed bytes |
+| A liar can push the text out | The records have their own 32nd of the store, so other mail does not displace them. An origin marks mail whose app gave no check, and that has a room apart. So he must fill that room by air: 32 MiB for each GiB of store, which is ten days of a 3 kbit/s channel at 10% duty |
+| A restart would show it all again, and earn receipts by air | The records are no bundles, and name those who have had their turn. Only another claimant's arrival revives one |
+
+It costs one more write for each message that came by air, and no air. The two bytes of a check would have cost every text about 3%.

@@ -12,4 +12,4 @@
 
 **Cost.** If the home has lost both its disk and its link to the mirror, its texts come back behind other texts.
 
-**What is left.** The mirror forgets which copies those are if it restarts again. A link serves all texts before any receipt, so in the other two trials a receipt still waits behind the copies for 12 minutes. `known_issue_no_mail_waits_beside_its_links_among_full_stores_and_large_files` plays those.
+**What is left.** The mirror forgets which copies those are if it restarts again. A link served all texts before any receipt, so in the other two trials a receipt waited behind the copies for 12 minutes. Now every ninth bundle may be a receipt. `no_mail_waits_beside_its_links_among_full_stores_and_large_files` plays those.

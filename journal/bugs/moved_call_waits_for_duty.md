@@ -18,3 +18,5 @@ A larger share was not tried: by the reserves in `access/duty.rs`, a tenth could
 **Cost.** A gateway of 0.5.0 can't read such a note, so no call moves to it by radio until it is upgraded.
 
 **A later look.** The script has since passed in one run with no change to moves, as its six calls come close to the share. Going by the modem's spent duty instead would gain little: by the reserves, three tenths of what texts leave is 2.4 to 3.6 s, against the share's 2.25 s, and half could leave a new emergency under a second. That was reckoned, and not built.
+
+The script now has twelve calls, whose moves need about twice the share. That showed that one note of many moves was larger than the whole share, so that none of them went. Such a note now has about two calls.

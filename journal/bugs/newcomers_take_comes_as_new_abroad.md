@@ -10,4 +10,4 @@
 
 **Test.** The script of this name, which failed without the fix.
 
-**What is left.** A word that she has already stays new for her when Cat takes it, if that comes before [the plan does](revocation_deafens_desk_abroad.md).
+**Later.** A word that she had already stayed new for her if Cat's take came before the plan. A mark that she can't believe now makes her app ask for the plan, and list its calls again once that has come. `a_dispatcher_abroad_sees_the_take_of_a_colleague_whom_her_plan_lacked` tests it.

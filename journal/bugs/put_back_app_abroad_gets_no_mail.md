@@ -14,4 +14,6 @@
 
 **Cost.** A forged reply can make an app attach again once. Its stamps then look like those of a fast clock.
 
-**What is left.** A forgotten life whose notes were in a later era still outranks her, until she attaches in her own county. That takes two restores of one backup that the app is not told of, or a backup from before two take-overs. The keeper would have to seal the stamp for her app alone. `known_issue_mail_follows_an_app_abroad_that_is_put_back_to_an_earlier_era` shows it.
+**A later era.** That first fix left a forgotten life whose notes were in a later era, as after two unnoticed restores of one backup. The keeper now seals such a stamp under her pass, in 16 more bytes of its reply. Her host can neither read nor forge that, and it opens only for the note that it answers. Her app then acts as it would at home: it outbids the stamp, and steps back if another device answers. `mail_follows_an_app_abroad_that_is_put_back_to_an_earlier_era` failed without this.
+
+**What is left.** It needs a pass that her keeper still honours. So it doesn't help while her keeper is an heir abroad, or if her county has lost a key since she was last there.

@@ -12,5 +12,4 @@
 
 **Test.** `an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten`.
 
-**Left.** A gateway that lacks his roster gives him no sign, and nobody mails it to an app that has not taken over. Each end could have a serial, which each later request names, so that a restated end covers only earlier ones. That needs a new part in every request, which 0.5.0 can't read.
-The test is `known_issue_an_app_that_is_put_back_unnoticed_at_another_gateway_ends_no_forgotten_need`.
+A gateway that lacked his roster gave him no sign. So a restatement now [names what it ends](../restatements.md), and `an_app_that_is_put_back_unnoticed_at_another_gateway_ends_no_forgotten_need` tests that.

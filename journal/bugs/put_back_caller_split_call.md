@@ -14,4 +14,6 @@
 
 **Cost.** For each call, a letter of a few dozen bytes to each such gateway. One of 0.5.0 drops it, and counts it as malformed gossip.
 
-**It is still open in part.** By radio or over a slow link, a letter to every desk would cost many times the call itself, so none is sent. `known_issue_a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches` shows that.
+**Later.** By radio or over a slow link, a letter to every desk for each call would cost many times the call itself. So the signs of the calls that are still open after five minutes share one note, at 4 bytes each, which waits up to an hour for the radios' queues to empty. `a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches` tests it. A gateway that restarts within that wait seeks nothing.
+
+Having each call advance a stamp at her home, so that her app learns of its restore, was rejected. That word would cross the air for every call, and would come after her next call had left.

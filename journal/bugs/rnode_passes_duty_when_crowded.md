@@ -21,4 +21,4 @@ A bin's end can hide the rise, so a figure that outlasts all bursts that were se
 The figure is zero by then, so the next burst shows its whole length. What the last minute's frames don't explain of it is counted again, but never more than earlier reports fell short, so a firmware whose formula gives more than ours costs nothing.
 Doubting every frame that a bin's end could hide would have restarted sound modems, and keeping a whole turn in hand would have cost a fifth of a 1% allowance. The test is `every_frame_that_stays_in_an_rnode_is_doubted_or_counted_again_when_it_leaves`.
 
-A plain KISS modem reports nothing and can't be emptied. A busy channel and an empty one look the same to its host, so none can bound its wait: use ACKMODE there. `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` shows that.
+A plain KISS modem reports nothing and can't be emptied. A busy channel and an empty one look the same to its host, so none can bound its wait: use ACKMODE there. `only_with_ackmode_does_silence_show_that_a_frame_is_held` shows that.

@@ -8,4 +8,4 @@ A tester, which is a model, found it. With [one stored place](../one-place.md), 
 
 **Test.** The script of this name, and `an_old_call_from_the_road_keeps_its_position_and_says_its_age` in the engine's `tests/travels`.
 
-**Cost and what is left.** Words of over about 175 bytes leave no room for the age, and such a copy still goes without its position.
+**Later.** Long words left no room for the age, and the page's own copy, for a county with no treaty, still dropped an old position. Every copy now has the true time of writing in place of those words, and keeps its position. Only a link to a page of another release drops one that is over ten minutes old, as it can't say its age.

@@ -12,7 +12,7 @@
 
 ## What is left, and why no program can cure it
 
-The gateway has no radio and no other app attached. Its only link is cut, the text is written, and then the whole machine goes. `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` has that case.
+The gateway has no radio and no other app attached. Its only link is cut, the text is written, and then the whole machine goes. `a_text_that_is_saved_just_after_an_unnoticed_cut_is_said_to_be_on_one_machine` has that case, in which [the app now says so](../saved-says-where.md).
 
 No bit leaves the gateway between the writing and the loss. So all that survives is the same as if the text had never been written, whatever the program does, and only the word "Saved" is left to choose.
 Withholding it until the cut is noticed would pass that test, whose sender leaves after half a second, and would save no text: a few seconds later the node knows that it is alone, says "Saved" with one machine, and can be lost in the same way.

@@ -4,9 +4,9 @@
 
 | how it shows | the other story, in which the reader gets the same bytes and the same age | test |
 | --- | --- | --- |
-| Both are an hour slow, and her text from after an unblock is folded | Both are right. She wrote it in the block, and it lay for an hour on a node that was off | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` |
-| Both are a day slow, and the gap before her text is `missing` a day early | Both are right, and the text lay for a day on a node that was off | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` |
-| Her gateway is five hours fast and her device more, the text lies for ten on a node that is off, and its gap is pending five hours too long | Her gateway is right, and the node was off for five hours | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` |
+| Both are an hour slow, and her text from after an unblock is folded | Both are right. She wrote it in the block, and it lay for an hour on a node that was off | `a_slow_senders_text_from_after_a_block_is_not_folded` |
+| Both are a day slow, and the gap before her text is `missing` a day early | Both are right, and the text lay for a day on a node that was off | `a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` |
+| Her gateway is five hours fast and her device more, the text lies for ten on a node that is off, and its gap is pending five hours too long | Her gateway is right, and the node was off for five hours | `a_gap_is_not_said_to_be_on_its_way_past_its_expiry_though_its_sender_and_her_gateway_are_fast` |
 
 **No app can cure them alone.** Plain tests require the opposite answer in each other story.
 

@@ -10,4 +10,4 @@ Found by a tester, which is a model.
 
 **Test.** The script.
 
-**Left.** With no neighbour's time, nothing says which of the two clocks is wrong, and the gateway's stands.
+**Later.** With no neighbour's time, nothing says which of the two clocks is wrong. The call then has both dates, and each desk takes the latest that is not in its own future. `a_lone_gateway_that_is_a_day_slow_backdates_no_call_for_a_later_shift` tests it. If the first desk's own clock was the wrong one, a desk that first reads the call after that wrong date has passed shows it as too young.

@@ -14,7 +14,5 @@
 
 **Cost.** A resident of such a store whose app is always attached used to be shown the file unsaved. Its sender is now told the size that would go. A file of between 55% and all of the recipient's gateway is still admitted, and reaches them only if they are attached when a neighbour tries, which it does every 15 s or so.
 
-**Still open.** `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` shows what is left.
-Its photo has 4.10 MB, and the gateway's quota 4.19 MB, of which compaction needs 8.6%. So no fix can make that gateway hold it. Above 55% it would also take the room that texts and emergencies are promised.
-The only other answer is to refuse such a file, which we tried from 85% on, as told above. From 55% on it would refuse what now arrives within seconds whenever the recipient is attached, and the sender's node can't know whether they will be.
-The file is not lost meanwhile: the node before keeps it, and its sender is told if it expires.
+**A second fix.** A photo of 4.10 MB for a gateway of 4.19 MB was still admitted, though no fix can make that gateway hold it. It expired unless its recipient was attached while the node before was up. Admission now refuses what is over bulk's 55% of that store, and names a size that can wait there (`a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient`).
+We had rejected that, as it refuses files that used to arrive within seconds whenever the recipient was attached. But the sender's node can't know whether they will be, and a refusal is told at once. Only stores under 15 MiB are affected.

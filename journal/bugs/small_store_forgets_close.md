@@ -12,4 +12,4 @@
 
 **Tests.** The script of this name, and `a_colleague_hears_of_a_close_though_open_calls_fill_their_part_of_a_small_store` in the engine's `calls`. Both failed without the fix.
 
-**What is left.** Such a gateway forgets the close if it restarts, until an app that has it attaches.
+**Later.** Such a gateway forgot the close when it restarted. The call's marks now stay on its disk, in a room of their own, and the same test restarts it.

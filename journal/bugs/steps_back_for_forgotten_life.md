@@ -1,6 +1,6 @@
 # An app stepped back for a life of its own that it had forgotten
 
-**Found by** fault seed 2006 with `--with restores`. It is fixed on a laptop, and open in a browser.
+**Found by** fault seed 2006 with `--with restores`.
 
 **How it showed.** An app took its identity over, and was then put back unnoticed to before that. It attached at a node that had not heard of the take-over, and the note came a moment later. The app said that its identity was in use on
 another device, and got no mail until its resident wrote or took the identity back. Nothing was lost.
@@ -17,5 +17,6 @@ another device, and got no mail until its resident wrote or took the identity ba
 
 **Tests.** `an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` and the two after it, in the client's `devices.rs`.
 
-**Left.** A page has nothing that tells its device from another of the same make and outlasts a rollback of its storage. So the same note reaches the same records in both stories. To test every such note would bring back [slow_second_device_steps_back](slow_second_device_steps_back.md), in which a lost phone keeps the identity.
-The test is `known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten`.
+**In a browser** the store has a random name in the machine's place, which is in no backup. The test is `a_phone_that_is_put_back_does_not_step_back_for_its_own_take_over`.
+
+**Left.** If the storage is erased, a backup is restored there, and the older storage is put back, the two lives share nothing that a second device would lack. The app steps back and says so. To test every such note would bring back [slow_second_device_steps_back](slow_second_device_steps_back.md), in which a lost phone keeps the identity.

@@ -10,4 +10,6 @@
 
 **Test.** The script of this name, which failed without the fix.
 
-**What is left.** She has only that one letter, as a gateway answers nobody whom its plan doesn't list. She is not told if her home didn't yet know her to be abroad, or was started on the new plan. A reply that she sends before the letter comes still reaches the caller.
+**Later.** She had only that one letter. Now [any letter of hers draws the plan](../dispatchers-abroad.md#letters-that-need-no-particular-gateway), which `a_dispatcher_who_was_dropped_on_her_way_abroad_is_told` tests.
+
+**What is left.** A reply that she sends before the plan has crossed the border still reaches the caller.

@@ -12,5 +12,6 @@
 
 **Cost.** Two short frames. A hello names no run, so an origin that heard an earlier one may repair its mail for that home again, within the share that repairs have.
 
-**What is left.** `wiped_home_waits_after_origins_restart` is expected to fail. An origin that was off too sends one probe, and the other texts have not come within that script's 450 s. Whether the last hello then brings them has not been measured.
-A fade of over 450 s still leaves the start unknown until the node has duty for news, an hour after it.
+**An origin that was off too** had forgotten that it gave that home mail, so it ignored the second hello and sent one probe. It now learns that from its own unanswered messages, when it first reviews them (`Router::handle_earlier_mail`). `wiped_home_waits_after_origins_restart` tests it.
+
+**What is left.** A fade of over 450 s still leaves the start unknown until the node has duty for news, an hour after it.

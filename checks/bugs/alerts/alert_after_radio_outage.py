@@ -3,8 +3,8 @@ Right: the alert comes within a minute of the first text. (Control: the island's
 
 import time
 
+from apart import keep_apart
 from apps import app, lines, page, resident, send, take_plan
-from calls_rig import keep_apart
 from nodes import node, node_status
 from radios import Air
 from regions import channel, gateway, modem, region, sign

@@ -5,8 +5,8 @@ Right: "What they had signed holds until they are revoked", so the order sounds 
 import shutil
 import time
 
+from apart import keep_apart
 from apps import app, publish, resident, take_plan
-from calls_rig import keep_apart
 from nodes import node_status, start_node
 from office import in_force
 from regions import gateway, link, region, sign

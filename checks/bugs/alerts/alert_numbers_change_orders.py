@@ -5,9 +5,10 @@ cancellation, so she cancels the south's. (CONTROL: her app stays open, and she 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from apart import cables, keep_apart
 from apps import app, lines, resident, take_plan
-from calls_rig import cables, keep_apart, start
 from desks import attach
+from nodes import start_first
 from office import cap, headlines, placed_info
 from regions import sign
 from rig import CONTROL, finish, harbor, until
@@ -27,7 +28,7 @@ sign(), take_plan("desk", "night", "chief")
 set_link = cables("north", "south")
 resident("nia", "north"), resident("sam", "south")
 keep_apart(north=["desk", "nia", "chief"], south=["night", "sam"])
-start("north", "south")
+start_first("north", "south")
 for i in FLOODS:
     cap(f"flood{i}", -30, "Alert", [], placed_info(f"Flood {i}", *BOTH))
 assert until(lambda: len(lines("night", "alert", "list")) == len(FLOODS), 30)

@@ -3,9 +3,10 @@ An island's radio then comes back. Right: nothing sounds there. The first warnin
 
 import time
 
+from apart import cables, keep_apart
 from apps import resident, send, take_plan
-from calls_rig import cables, keep_apart, start
 from desks import attach
+from nodes import start_first
 from office import cap, headlines, undrawn_info
 from radios import Air
 from regions import channel, gateway, link, modem, region, sign
@@ -32,7 +33,7 @@ keep_apart(hall=["desk", "ben"], hill=["night"], isle=["ana"])
 carry, is_out = air.write, True
 air.write = lambda fd, frame: None if is_out and frame[:1] == b"\0" else carry(fd, frame)
 set_link(CONTROL)
-start("hall", "hill", "isle"), attach("ana", 0)
+start_first("hall", "hill", "isle"), attach("ana", 0)
 for i in FLOODS:
     one, two = (f"one{i}", -30), (f"two{i}", -20)
     assert not cap(*one, "Alert", [], undrawn_info(f"Leave shore {i} now", 180)).returncode

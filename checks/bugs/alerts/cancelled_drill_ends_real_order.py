@@ -4,14 +4,14 @@ Right: the real order stays in force, as a drill never acts on a real alert. (CO
 import time
 
 from apps import app, lines, resident
-from calls_rig import start
+from nodes import start_first
 from office import at, box, placed_info
 from rig import CONTROL, finish, until
 from shores import two_alerters
 
 two_alerters()
 resident("nia", "north")
-start("north", "south")
+start_first("north", "south")
 
 
 def issue(who, name, status):

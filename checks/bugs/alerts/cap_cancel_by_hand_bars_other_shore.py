@@ -2,7 +2,7 @@
 shores to leave. Right: the north, whose alert nobody cancelled, gets it. The whole file is refused. (CONTROL: she cancels nothing.)"""
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import NORTH, SOUTH, issue

@@ -2,7 +2,7 @@
 alerts.md: it replaces all that it refers to, so the north's warning ends. The file is refused. (CONTROL: she cancels nothing.)"""
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import NORTH, SOUTH, issue

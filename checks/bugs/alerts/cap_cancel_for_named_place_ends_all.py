@@ -3,7 +3,7 @@ warned. (CONTROL: the places have codes.)"""
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish
 
@@ -20,7 +20,7 @@ assert headlines("nia")
 done = cap("two", -20, "Cancel", [("one", -30)], place("Lifted", "Southport"))
 time.sleep(3)
 finish(
-    headlines("nia") or bool(done.stderr),
+    headlines("nia"),
     "the north stays warned, or the alerter is told",
     f"Nia has {alerts('nia')}, and the command exits with {done.returncode} and {done.stderr!r}",
 )

@@ -3,7 +3,7 @@ the alerter is stopped or warned. The command says nothing, and the whole region
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import box, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish
 
@@ -22,7 +22,7 @@ assert headlines("nia") == ["Hurricane warning"]
 done = cap("two", -20, "Cancel", [("one", -30)], placed_info("Cancelled for the south", *zones("MEZ030")))
 time.sleep(3)
 finish(
-    headlines("nia") == ["Hurricane warning"] or bool(done.stderr),
+    headlines("nia") == ["Hurricane warning"],
     "the north stays warned, or the alerter is told",
     f"Nia has {alerts('nia')}, and the command exits with {done.returncode} and {done.stderr!r}",
 )

@@ -4,7 +4,7 @@ colleague opens that file, or with SAME=1 the first alerter. Right: the south st
 import os
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import at, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import BOTH, NORTH, SOUTH, issue, start_apart

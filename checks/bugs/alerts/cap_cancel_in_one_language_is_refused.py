@@ -1,7 +1,7 @@
 """A warning names its one place in English and in Spanish. The office's Cancel has only an English block, with that name and no outline. Right: the
 warning ends. The file is refused as naming other zones. (CONTROL: both blocks of the warning have the English name.)"""
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import NORTH

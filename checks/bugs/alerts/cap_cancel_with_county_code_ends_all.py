@@ -3,7 +3,7 @@ Right: it is refused, as it leaves out one of the warning's names. The whole reg
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

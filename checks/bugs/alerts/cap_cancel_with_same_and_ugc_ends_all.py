@@ -3,7 +3,7 @@ Right: the south stays warned. The order ends everywhere, and the command says n
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

@@ -2,7 +2,7 @@
 region. The command exits with 0, says nothing, and the south is never warned. (CONTROL: the first alerter opens it again herself.)"""
 
 from apps import app
-from calls_rig import alerts
+from listings import alerts
 from office import headlines
 from rig import CONTROL, finish, until
 from shores import NORTH, issue, start_apart

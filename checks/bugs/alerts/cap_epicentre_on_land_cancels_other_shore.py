@@ -4,7 +4,7 @@ gateway. Right: the south stays warned. It is told of a cancellation, with exit 
 import time
 
 from apps import app
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

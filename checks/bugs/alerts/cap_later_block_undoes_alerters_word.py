@@ -5,7 +5,7 @@ import os
 import time
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import START, at, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import NORTH, SOUTH

@@ -4,7 +4,7 @@ Right: the south stays warned. It is told that the warning is cancelled, and the
 import time
 
 from apps import app
-from calls_rig import alerts
+from listings import alerts
 from office import NORTH, START, at, cap, headlines, info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

@@ -6,7 +6,7 @@ import os
 import time
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import BOTH, NORTH, SOUTH, issue

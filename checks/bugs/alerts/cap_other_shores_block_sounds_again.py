@@ -4,8 +4,9 @@ Right: it doesn't sound again for Nia, as nothing has changed for her. (CONTROL:
 import time
 
 from apps import lines
-from calls_rig import alerts, ask
+from commands import answer_to
 from desks import attach
+from listings import alerts
 from office import START, at, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import NORTH, SOUTH
@@ -17,7 +18,7 @@ due = time.time() + 15
 later = f"<effective>{at((due - START) / 60 + 5)}</effective>"
 blocks = placed_info("Leave now", *NORTH), placed_info("Leave by nine", *SOUTH, more=later)
 assert "issue it again" in cap("one", -30, "Alert", [], *blocks).stderr
-ask("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
+answer_to("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
 time.sleep(max(0, due + 2 - time.time()))
 if not CONTROL:
     assert cap("one", -30, "Alert", [], *blocks).returncode == 0

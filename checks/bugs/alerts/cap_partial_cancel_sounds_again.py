@@ -4,8 +4,9 @@ Her page sounds the siren again, for the same words, as an "Updated alert". (CON
 import time
 
 from apps import lines
-from calls_rig import alerts, ask
+from commands import answer_to
 from desks import attach
+from listings import alerts
 from office import start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import BOTH, SOUTH, issue
@@ -14,7 +15,7 @@ two_shores()
 start_shores(60)
 attach("nia", 0)
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
-ask("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
+answer_to("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
 if not CONTROL:
     issue("desk", "two", "Cancel", ["one"], ("Over in the south", SOUTH))
 time.sleep(3)

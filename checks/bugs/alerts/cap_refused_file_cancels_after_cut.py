@@ -6,8 +6,8 @@ import os
 import time
 
 from apps import app
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

@@ -1,7 +1,7 @@
 """A warning for two zones is updated for one, and then cancelled there. The alerter opens the warning, the cancellation, which is refused, and the update.
 Right: nothing is in force, as in the order of sending. The cancelled update sounds, with no word of its cancellation. (CONTROL: that order.)"""
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

@@ -4,8 +4,9 @@ the second. Right: it sounds, as Nia had no warning in force. It comes as read. 
 import time
 
 from apps import lines
-from calls_rig import alerts, ask
+from commands import answer_to
 from desks import attach
+from listings import alerts
 from office import START, at, cap, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import BOTH
@@ -20,7 +21,7 @@ blocks = [
     placed_info(later, *BOTH, more=f"<effective>{at(end + 5.2)}</effective>"),
 ]
 assert cap("one", -30, "Alert", [], *blocks).returncode == 0
-ask("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
+answer_to("nia", "mark_alert_read", id=until(lambda: lines("nia", "alert", "list"), 20)[0]["id"])
 assert until(lambda: alerts("nia")[0][1] == "expired", 60)
 time.sleep(16)
 done = cap("one", -30, "Alert", [], *blocks)

@@ -4,8 +4,9 @@ and still has the south's block for later. Right: the south stays warned. It is 
 import time
 
 from apps import lines
-from calls_rig import alerts, ask
+from commands import answer_to
 from desks import attach
+from listings import alerts
 from office import at, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish
 from shores import BOTH, NORTH, SOUTH, issue
@@ -14,7 +15,7 @@ two_shores()
 start_shores(60)
 attach("sam", 0)
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
-ask("sam", "mark_alert_read", id=lines("sam", "alert", "list")[0]["id"])
+answer_to("sam", "mark_alert_read", id=lines("sam", "alert", "list")[0]["id"])
 south = placed_info("Leave by nine", *SOUTH, more=f"<effective>{at(60)}</effective>")
 assert cap("two", -25, "Update", [("one", -30)], placed_info("Leave soon", *NORTH), south).returncode == 0
 time.sleep(4)

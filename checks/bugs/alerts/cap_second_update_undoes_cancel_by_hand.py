@@ -2,7 +2,7 @@
 before it. Right, by alerts.md: both leave the south out. The second warns it again. (CONTROL: the second also refers to the first warning.)"""
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import headlines, start_shores, two_shores
 from rig import CONTROL, finish
 from shores import BOTH, NORTH, SOUTH, issue

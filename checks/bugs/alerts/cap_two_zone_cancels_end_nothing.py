@@ -1,7 +1,7 @@
 """A warning names two zones by their codes, and the office cancels it for one and then for the other. Right: it ends. Both files are refused, and it
 stays in force. (CONTROL: the second Cancel names both zones.)"""
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, start_shores, two_shores, zoned_info
 from rig import CONTROL, finish, until
 

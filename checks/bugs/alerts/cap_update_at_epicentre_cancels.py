@@ -3,7 +3,7 @@
 They are told that the warning is cancelled, and the second try exits with 0 and changes nothing. (CONTROL: the files have no epicentre.)"""
 
 from apps import app
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

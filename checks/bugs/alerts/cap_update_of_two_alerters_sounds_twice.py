@@ -4,8 +4,9 @@ Right: nothing is new for either. One of them gets the siren again, for the same
 import time
 
 from apps import lines
-from calls_rig import alerts, ask
+from commands import answer_to
 from desks import attach
+from listings import alerts
 from office import headlines
 from rig import CONTROL, finish, until
 from shores import BOTH, issue, start_apart
@@ -21,7 +22,7 @@ for who in ("desk", "night"):
     issue(who, "two", "Update", ["one"], ("Leave now", BOTH))
 for who in READERS:
     assert until(lambda who=who: headlines(who) == ["Leave now"], 20)
-    ask(who, "mark_alert_read", id=lines(who, "alert", "list")[0]["id"])
+    answer_to(who, "mark_alert_read", id=lines(who, "alert", "list")[0]["id"])
 set_link(True)
 again = until(lambda: [(who, it) for who in READERS for it in alerts(who) if it[3] == "news"], 30)
 finish(not again, "the update is shown once", f"new again: {again}")

@@ -2,14 +2,15 @@
 Right: it is refused, as any update of a known cancellation is, or she is told. It sounds as a new alert. (CONTROL: she updates by hand.)"""
 
 from apps import app, lines, resident
-from calls_rig import alerts, start
+from listings import alerts
+from nodes import start_first
 from office import cap, in_force, placed_info
 from rig import CONTROL, finish, until
 from shores import BOTH, issue, two_alerters
 
 two_alerters()
 resident("nia", "north")
-start("north", "south")
+start_first("north", "south")
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))
 thread = lines("nia", "alert", "list")[0]["thread"]
 assert until(lambda: alerts("night"), 20)

@@ -4,7 +4,7 @@ with HAND=1 the alerter cancels each alert that she lists as current. Right: Sam
 import os
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import at, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 from shores import BOTH, NORTH, SOUTH, issue

@@ -3,7 +3,7 @@ Right, by alerts.md: the south keeps the warning until then. It is called cancel
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import START, at, cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish
 from shores import BOTH, NORTH, SOUTH, issue

@@ -3,7 +3,7 @@ Right: the order ends. (CONTROL: the same words.)"""
 
 import time
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

@@ -4,7 +4,7 @@ that the south is warned too. Right: the north still has a warning. It has none,
 import time
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import headlines
 from rig import CONTROL, finish, until
 from shores import NORTH, issue, start_apart

@@ -1,7 +1,7 @@
 """A hurricane warning names two zones by their codes, and the office cancels it for one. The alerter opens the newest file first, which is refused, and then the warning.
 Right: the north is warned, as in the other order. The warning is refused as cancelled, and nobody is warned. (CONTROL: she opens the warning first.)"""
 
-from calls_rig import alerts
+from listings import alerts
 from office import cap, headlines, placed_info, start_shores, two_shores
 from rig import CONTROL, finish, until
 

@@ -4,9 +4,12 @@ Nia reads both orders. The south's alerter then opens the all-clear for the sout
 
 import time
 
+from apart import cables, keep_apart
 from apps import lines, resident
-from calls_rig import alerts, ask, cables, keep_apart, start
+from commands import answer_to
 from desks import attach
+from listings import alerts
+from nodes import start_first
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import two_alerters
@@ -15,7 +18,7 @@ two_alerters()
 resident("nia", "north")
 set_link = cables("north", "south")
 keep_apart(north=["desk"], south=["night", "nia"])
-start("north", "south"), attach("nia", 0)
+start_first("north", "south"), attach("nia", 0)
 NORTH, SOUTH = ("North", box(44.2, 44.4)), ("South", box(43.9, 44.1))
 cap("one", -30, "Alert", [], placed_info("Flood warning", "Both shores", box(43.9, 44.4)))
 assert until(lambda: alerts("night") and alerts("nia"), 30)
@@ -26,7 +29,7 @@ cap("three", -20, "Update", [("one", -30)], placed_info("Stay upstairs", *SOUTH)
 set_link(True)
 assert until(lambda: sorted(headlines("nia")) == ["Keep away", "Stay upstairs"], 60)
 for it in lines("nia", "alert", "list"):
-    ask("nia", "mark_alert_read", id=it["id"])
+    answer_to("nia", "mark_alert_read", id=it["id"])
 done = cap("four", -10, "Cancel", [("three", -20)], placed_info("All clear", *SOUTH), who="night")
 assert done.returncode == 0, done.stderr
 finish(

@@ -6,7 +6,7 @@ import json
 import time
 
 from apps import app, lines
-from calls_rig import alerts
+from listings import alerts
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

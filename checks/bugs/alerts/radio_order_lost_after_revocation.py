@@ -5,8 +5,9 @@ The island has put it by as replaced, and never takes it. (CONTROL: the operator
 import shutil
 import time
 
-from apps import app, lines, resident, take_plan
-from calls_rig import alerts, keep_apart, publish_by
+from apart import keep_apart
+from apps import app, lines, publish_by, resident, take_plan
+from listings import alerts
 from nodes import start_node
 from office import headlines
 from radios import Air

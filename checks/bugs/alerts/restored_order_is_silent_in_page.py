@@ -3,9 +3,8 @@ told that it is over. Its card comes back with no sound, announcement or notific
 
 import time
 
-from apps import app, lines, resident, take_plan
+from apps import app, lines, publish_by, resident, take_plan
 from browser import Browser
-from calls_rig import publish_by
 from desks import attach
 from office import county, start_gateway
 from regions import gateway, sign

@@ -4,8 +4,8 @@ is cancelled. (CONTROL: the link stays up.)"""
 
 import time
 
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import BOTH, NORTH, SENT, SOUTH, issue, start_apart

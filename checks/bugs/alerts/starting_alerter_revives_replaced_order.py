@@ -4,9 +4,11 @@ and does nothing else. Right: the north stays clear. Her app signs the replaced 
 
 import time
 
+from apart import keep_apart
 from apps import resident
-from calls_rig import alerts, keep_apart, start
 from desks import attach
+from listings import alerts
+from nodes import start_first
 from office import headlines
 from rig import CONTROL, finish, stop, until
 from shores import BOTH, NORTH, issue, two_alerters
@@ -14,7 +16,7 @@ from shores import BOTH, NORTH, issue, two_alerters
 two_alerters()
 resident("nia", "north"), resident("sam", "south")
 keep_apart(north=["desk", "nia"], south=["night", "sam"])
-start("north", "south")
+start_first("north", "south")
 day = attach("desk", 0)
 night, _ = attach("night", 1), attach("nia", 2)
 issue("desk", "one", "Alert", [], ("Flood warning", BOTH))

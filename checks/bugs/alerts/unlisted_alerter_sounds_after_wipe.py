@@ -5,8 +5,8 @@ import os
 import shutil
 import time
 
+from apart import cables, keep_apart
 from apps import app, publish, resident, take_plan
-from calls_rig import cables, keep_apart
 from clocks import wrong_clock
 from desks import attach
 from nodes import node_status, start_node

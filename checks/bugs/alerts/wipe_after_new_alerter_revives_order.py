@@ -4,8 +4,8 @@ Right: residents have only the new order. They get the cancelled one, and not th
 import shutil
 import time
 
-from apps import app, lines, resident
-from calls_rig import alerts, publish_by
+from apps import app, lines, publish_by, resident
+from listings import alerts
 from nodes import start_node
 from office import county, in_force
 from regions import gateway, sign

@@ -4,8 +4,9 @@ the app. Right: he gets no copy, as when she only replaces the card. (CONTROL: s
 import time
 
 from apps import app, page
-from reports_rig import know, one_gateway, texts
+from listings import texts
 from rig import CONTROL, finish
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai")
 know("ana", cards, "ben", "cai"), page("ana", 0)

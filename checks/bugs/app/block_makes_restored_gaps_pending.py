@@ -4,9 +4,9 @@ them as delivered and will never send them. Right: no gap is pending. (CONTROL: 
 
 import time
 
-from apps import app, lines, page, send
-from reports_rig import PASSPHRASE, know, one_gateway
+from apps import PASSPHRASE, app, lines, page, send
 from rig import CONTROL, finish, kill, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben")
 know("ana", cards, "ben"), know("ben", cards, "ana")

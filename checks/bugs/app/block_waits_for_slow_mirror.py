@@ -4,13 +4,13 @@ The operator gives quay a new disk, and Ana restores her backup. Right: Eve stay
 import shutil
 import time
 
-from apps import app, page, resident, send
-from client_rig import received
+from apps import PASSPHRASE, app, page, resident, send
+from listings import all_texts
 from nodes import start_node
 from proxies import Narrow, move_port
 from regions import gateway, link, region
-from reports_rig import PASSPHRASE, know
 from rig import BASE, CONTROL, finish, kill, until
+from villages import know
 
 RATE = 64_000
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall").replace("10_000_000", str(RATE)))
@@ -33,7 +33,7 @@ app("new", "restore", "ana.backup", input=PASSPHRASE)
 page("new", 2), time.sleep(8), page("eve", 3)
 assert send("eve", "ana", "I know where you live", "saved")
 finish(
-    not until(lambda: time.sleep(1) or "I know where you live" in received("new"), 40),
+    not until(lambda: time.sleep(1) or "I know where you live" in all_texts("new"), 40),
     "Eve stays blocked",
-    f"Ana reads {received('new')}",
+    f"Ana reads {all_texts('new')}",
 )

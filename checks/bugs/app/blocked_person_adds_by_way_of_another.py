@@ -2,8 +2,10 @@
 the group. Ana is then a member again. Right: she stays outside, as someone who is blocked can't add her. (CONTROL: Eve adds nobody.)"""
 
 from apps import app, lines, page, send
-from reports_rig import know, members, one_gateway, texts
+from groups import members
+from listings import texts
 from rig import CONTROL, finish, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "eve")
 know("eve", cards, "ana", "ben"), know("ana", cards, "eve")

@@ -4,8 +4,9 @@ ever send them. Right: no gap is pending. (CONTROL: the gateway is back before s
 
 import time
 
+from apart import cables
 from apps import app, friends, lines, page, send
-from calls_rig import cables, start
+from nodes import start_first
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, until
 
@@ -13,7 +14,7 @@ PASSPHRASE = "a long passphrase\n"
 region(gateway("west", 0), gateway("east", 1), link("west", "east"))
 friends("west", "east")
 set_up = cables("west", "east")
-west, _ = start("west", "east")
+west, _ = start_first("west", "east")
 ana, ben = page("ana", 0), page("ben", 1)
 assert send("ana", "ben", "Hi") and send("ben", "ana", "Hello") and send("ana", "ben", "All well?")
 for who in ("ana", "ben"):
@@ -31,7 +32,7 @@ def shown():
 
 
 def bring_west_back():
-    set_up(True), start("west")
+    set_up(True), start_first("west")
     assert until(lambda: "Unread" in shown(), 60), shown()
 
 

@@ -6,7 +6,7 @@ Right: her Family has his need, or still says that it may be out of date.
 import time
 
 from apps import app, page
-from leads_rig import finish_with_need_or_doubt, relative, relatives, restore_before_his_need
+from family import finish_with_need_or_doubt, relative, relatives, restore_before_his_need
 from rig import CONTROL, until
 
 relatives("ana", "ben")

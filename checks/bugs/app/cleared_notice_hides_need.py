@@ -5,7 +5,8 @@ conversation, which ends no request, and checks in. Right: her Family has his ne
 import time
 
 from apps import app, page, send
-from leads_rig import finish_with_need_or_doubt, press, relative, relatives, restore_before_his_need
+from commands import press
+from family import finish_with_need_or_doubt, relative, relatives, restore_before_his_need
 from rig import CONTROL, until
 
 relatives("ana", "ben")

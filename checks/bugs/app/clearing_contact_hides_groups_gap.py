@@ -5,8 +5,10 @@ import json
 import time
 
 from apps import app, lines, page, send
-from client_rig import ask, make_group, village
+from commands import try_press
+from groups import make_group
 from rig import CONTROL, finish, until
+from villages import village
 
 
 def group():
@@ -26,5 +28,5 @@ time.sleep(2)
 page("ben", 1)
 before = ["First", "missing", "Third"]
 assert until(lambda: group() == before, 30), group()
-ask("ben", do="clear", contact="cai" if CONTROL else "ana", revision=None)
+try_press("ben", do="clear", contact="cai" if CONTROL else "ana", revision=None)
 finish(group() == before, f"the group has {before}", group())

@@ -2,7 +2,8 @@
 `family` must still print his need. In the control she clears Cai's conversation."""
 
 from apps import app, page, send
-from leads_rig import press, relative, relatives, said
+from commands import press
+from family import relative, relatives, said
 from rig import CONTROL, finish
 
 relatives("ana", "ben", "cai")

@@ -4,14 +4,15 @@ Right: her app stops saying that the list is from the backup. (CONTROL: Ben hear
 import time
 
 from apps import app, friends, lines, page, send
-from calls_rig import ask, start
+from commands import answer_to
+from nodes import start_first
 from regions import gateway, region
 from rig import CONTROL, finish, kill, until
 
 PASSPHRASE = "a long passphrase\n"
 region(gateway("quay", 0))
 friends("quay", "quay")
-(quay,) = start("quay")
+(quay,) = start_first("quay")
 ana, _ = page("ana", 0), page("ben", 1)
 assert send("ana", "ben", "Hi") and send("ben", "ana", "Hello")
 app("ana", "group", "make", "street", "ben")
@@ -19,14 +20,14 @@ assert until(lambda: lines("ben", "list", "street"), 20)
 
 
 def group(who):
-    return next(it for it in ask(who, "conversations", search="", skip=None) if it["group"])
+    return next(it for it in answer_to(who, "conversations", search="", skip=None) if it["group"])
 
 
 if not CONTROL:
     kill(quay), time.sleep(1)
-ask("ana", "edit_group", group=group("ana")["key"], name="lane"), time.sleep(2)
+answer_to("ana", "edit_group", group=group("ana")["key"], name="lane"), time.sleep(2)
 app("ana", "backup", "ana.backup", input=PASSPHRASE)
-kill(ana), CONTROL or start("quay")
+kill(ana), CONTROL or start_first("quay")
 app("new", "restore", "ana.backup", input=PASSPHRASE), page("new", 2)
 assert until(lambda: group("ben")["name"] == "lane", 40)
 assert send("new", "lane", "I am back") and send("ben", "lane", "Good")

@@ -3,11 +3,12 @@ Right: no report of an expiry. (CONTROL: she closes it after 75 s.) Needs libfak
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import later_clocks
-from counties_rig import run
-from reports_rig import PASSPHRASE, know, members, one_gateway
+from counties import run
+from groups import members
 from rig import CONTROL, finish, spawn, stop, until
+from villages import know, one_gateway
 
 OTHERS = [f"m{n}" for n in range(24)]
 env = later_clocks(0)

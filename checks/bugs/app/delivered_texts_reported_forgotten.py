@@ -3,10 +3,10 @@ Right: none is reported as expired. (CONTROL: the phone is lost after 50 s.) Nee
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import later_clocks
-from reports_rig import PASSPHRASE, know, one_gateway
 from rig import CONTROL, finish, kill, spawn, stop, until
+from villages import know, one_gateway
 
 env = later_clocks(0)
 quay, cards = one_gateway("ana", "ben")

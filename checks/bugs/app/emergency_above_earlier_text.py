@@ -4,8 +4,9 @@ the emergency "Trapped on the roof". The gateway starts again. Ben must read the
 
 import time
 
+from apart import open_at, site, start
 from apps import app, lines, resident
-from core_rig import open_at, received, site, start
+from listings import received
 from regions import region
 from rig import CONTROL, finish, kill, until
 

@@ -6,9 +6,11 @@ import os
 import time
 
 from apps import app, lines, page, send
+from groups import members
+from listings import texts
 from nodes import start_node
-from reports_rig import know, members, one_gateway, texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben")
 know("ana", cards, "ben"), know("ben", cards, "ana")

@@ -5,7 +5,9 @@ emergency never waits for a photo. (CONTROL: no video waits for her.)"""
 import time
 
 from apps import lines, send
-from reports_rig import behind_weak_wifi, press, texts
+from commands import press
+from groups import behind_weak_wifi
+from listings import texts
 from rig import CONTROL, finish, until
 
 HELP = "I am trapped in the car"

@@ -4,7 +4,7 @@ stands, as Ben never had it. Eli is told that it is over. (CONTROL: the two requ
 import time
 
 from apps import app
-from leads_rig import relative, relatives
+from family import relative, relatives
 from rig import CONTROL, finish
 
 relatives("ana", "ben", "eli")

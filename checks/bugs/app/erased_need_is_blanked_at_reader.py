@@ -3,8 +3,9 @@ and ends no request. Right: her Family still says that he needs insulin. (CONTRO
 
 import time
 
-from apps import app, page, send
-from leads_rig import PASSPHRASE, press, relative, relatives, said
+from apps import PASSPHRASE, app, page, send
+from commands import press
+from family import relative, relatives, said
 from rig import CONTROL, finish, stop
 
 relatives("ana", "ben")

@@ -3,10 +3,11 @@ The group says nothing. Ben's private conversation reports a message, and so doe
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import later_clocks
-from reports_rig import PASSPHRASE, know, members, one_gateway
+from groups import members
 from rig import CONTROL, finish, spawn, stop, until
+from villages import know, one_gateway
 
 env = later_clocks(0)
 quay, cards = one_gateway("ana", "ben", "cai")

@@ -6,8 +6,9 @@ import json
 
 from apps import app, lines, page, send
 from browser import Browser
-from reports_rig import know, one_gateway, texts
+from listings import texts
 from rig import CONTROL, finish, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai")
 know("ana", cards, "ben", "cai")

@@ -4,8 +4,10 @@ and says that messages arrive in seconds. Right: Cai gets the text, or Ana is to
 
 from apps import app, lines, page, resident
 from browser import Browser
+from counties import county, treaty
+from groups import members
+from listings import texts
 from nodes import start_node
-from reports_rig import county, members, texts, treaty
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1), county("moor", "mill", 2)

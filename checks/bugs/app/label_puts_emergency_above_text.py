@@ -3,7 +3,9 @@ emergency. Her text has a negative label, as a random one may. Right: Ben reads 
 (CONTROL: its label is positive.)"""
 
 from apps import send
-from reports_rig import behind_weak_wifi, press, texts
+from commands import press
+from groups import behind_weak_wifi
+from listings import texts
 from rig import CONTROL, finish, until
 
 HELP = "I am trapped in the car"

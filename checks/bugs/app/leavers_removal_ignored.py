@@ -5,12 +5,14 @@ Right: Eve gets no copy. (CONTROL: Ben stays.)"""
 import json
 
 from apps import app, lines
-from reports_rig import key, know, members, one_gateway, texts
+from groups import members
+from listings import key_of, texts
 from rig import CONTROL, finish
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai", "eve")
 know("ben", cards, "ana", "cai", "eve")
-eve = key("eve")
+eve = key_of("eve")
 app("ben", "group", "make", "street", "ana", "cai", "eve")
 assert members("ana") == members("cai") == members("eve") == members("ben")
 # Cai collects these before Ben leaves, which frees earlier slots of the store for that word.

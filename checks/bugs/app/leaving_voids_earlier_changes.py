@@ -3,12 +3,14 @@ later leaves. Ana's gateway hands her his leaving first, so she throws his earli
 put out of the group for good. Right: Ana and Cai are its members, under the new name. (CONTROL: Ben sends Cai no texts.)"""
 
 from apps import app, lines, page
-from reports_rig import group, key, know, members, one_gateway
+from groups import group, members
+from listings import key_of
 from rig import CONTROL, finish, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai")
 know("ben", cards, "ana", "cai")
-right = sorted([key("ana"), key("cai")])
+right = sorted([key_of("ana"), key_of("cai")])
 app("ben", "group", "make", "street", "ana")
 assert members("ana") == members("ben")
 # Cai collects these before Ben leaves, which frees earlier slots of the store for that word.

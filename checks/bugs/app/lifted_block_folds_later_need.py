@@ -4,8 +4,10 @@ Family shows that. Quay comes back. Right: his request still stands, as he wrote
 import time
 
 import isolated  # noqa: F401
-from apps import app, friends, lines, send
-from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, relative, said, site, start
+from apart import leave_wifi, open_at, site, start
+from apps import PASSPHRASE, app, friends, lines, send
+from family import relative, said
+from nodes import await_routes
 from regions import link, region
 from rig import CONTROL, finish, kill, stop, until
 

@@ -4,9 +4,11 @@ tells it of only the last 1,024 copies, so the members read the first posts. Rig
 import time
 
 from apps import app, lines, page
+from commands import press
+from listings import texts
 from nodes import start_node
-from reports_rig import one_gateway, press, texts
 from rig import CONTROL, finish, kill, until
+from villages import one_gateway
 
 others = [f"m{i}" for i in range(31)]
 quay, cards = one_gateway("ana", *others)

@@ -3,9 +3,9 @@ is right, and he asks her for insulin while her app is closed. Right: Family sho
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import wrong_clock
-from leads_rig import PASSPHRASE, received, relative, relatives, said
+from family import received, relative, relatives, said
 from rig import CONTROL, finish, stop
 
 relatives("ana", "ben")

@@ -5,8 +5,10 @@ her app once more. Right: when Ben's app runs again she gets his text. (CONTROL:
 import time
 
 import isolated  # noqa: F401
-from apps import app, friends, lines, send
-from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, received, site, start
+from apart import leave_wifi, open_at, site, start
+from apps import PASSPHRASE, app, friends, lines, send
+from family import received
+from nodes import await_routes
 from regions import link, region
 from rig import CONTROL, finish, kill, stop, until
 

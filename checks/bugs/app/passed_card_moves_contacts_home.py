@@ -6,9 +6,10 @@ import time
 
 from apps import app, lines, page, resident, send
 from browser import Browser
+from cards import with_home
+from listings import texts
 from nodes import start_node
 from regions import gateway, link, region
-from reports_rig import texts, with_home
 from rig import CONTROL, finish, until
 
 region(gateway("quay", 0), gateway("hill", 1), gateway("mill", 2), link("quay", "hill"), link("quay", "mill"))

@@ -5,9 +5,9 @@ Right: it is folded. (CONTROL: her gateway is only paused for that time.)"""
 import signal
 import time
 
+from apart import keep_apart
 from apps import app, friends, lines, page, send
-from calls_rig import keep_apart, start
-from nodes import node_counts, start_node
+from nodes import node_counts, start_first, start_node
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, kill, until
@@ -16,7 +16,7 @@ air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(gateway("quay", 0) + radio, gateway("isle", 1) + radio, channel("quay", "isle"))
 friends("quay", "isle")
 keep_apart(quay=["ana"], isle=["ben"])
-quay, _ = start("quay", "isle")
+quay, _ = start_first("quay", "isle")
 ana, _ = page("ana", 0), page("ben", 1)
 assert send("ben", "ana", "Hello", "delivered", 120)
 app("ana", "trust", "ben", "blocked")

@@ -5,13 +5,15 @@ Right: Eve gets no copy. (CONTROL: Cai was never a member before.)"""
 import json
 
 from apps import app, lines
-from reports_rig import key, know, members, one_gateway, texts
+from groups import members
+from listings import key_of, texts
 from rig import CONTROL, finish
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai", "eve")
 for who in cards:
     know(who, cards, *(other for other in cards if other != who))
-eve = key("eve")
+eve = key_of("eve")
 app("ben", "group", "make", "street", "ana", "eve", *([] if CONTROL else ["cai"]))
 if not CONTROL:
     app("cai", "group", "leave", "street")

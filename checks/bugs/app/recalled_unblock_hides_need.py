@@ -3,8 +3,8 @@ the backup, and her app recalls the unblock. Right: Family shows his request, wh
 
 import time
 
-from apps import app, lines, page, send
-from leads_rig import PASSPHRASE, relative, relatives, said
+from apps import PASSPHRASE, app, lines, page, send
+from family import relative, relatives, said
 from rig import CONTROL, finish, kill, until
 
 relatives("ana", "ben")

@@ -6,9 +6,10 @@ import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, lines, resident, send
-from calls_rig import keep_apart, start
 from desks import attach
+from nodes import start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -21,7 +22,7 @@ for who in "ana", "ben", "dee":
     app("cai", "add", cards[who])
 app("ana", "add", cards["ben"]), app("ana", "add", cards["dee"])
 keep_apart(hall=["ana", "cai"], hill=["ben", "dee"])
-start("hall", "hill")
+start_first("hall", "hill")
 for i, who in enumerate(HOMES):
     attach(who, i)
 anas_key = lines("ana", "status")[0]["me"]["key"]

@@ -9,10 +9,12 @@ import threading
 import time
 
 from apps import app, lines, page, send
+from commands import press
+from groups import members
 from nodes import start_node
 from proxies import move_port
-from reports_rig import know, members, one_gateway, press
 from rig import BASE, CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 TEXT = "We hide at the mill. " + os.urandom(1000).hex()
 quay, cards = one_gateway("ana", "ben", "cai")

@@ -3,8 +3,8 @@
 
 import time
 
-from apps import app, lines, page, send
-from leads_rig import PASSPHRASE, received, relatives, said
+from apps import PASSPHRASE, app, lines, page, send
+from family import received, relatives, said
 from nodes import start_node
 from rig import CHILDREN, CONTROL, finish, stop, until
 

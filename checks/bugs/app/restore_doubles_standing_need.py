@@ -1,8 +1,8 @@
 """Ben asks for insulin, and Ana makes a backup that has his request. She restores it on a new phone, and he checks in.
 Right: one request stands in her Family, and in his. (CONTROL: she keeps her phone.)"""
 
-from apps import app, page, send
-from leads_rig import PASSPHRASE, relative, relatives
+from apps import PASSPHRASE, app, page, send
+from family import relative, relatives
 from rig import CONTROL, finish, kill
 
 relatives("ana", "ben")

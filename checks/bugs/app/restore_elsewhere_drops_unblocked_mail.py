@@ -5,8 +5,10 @@ the backup at another gateway, which has a link to her home. Right: she gets his
 import time
 
 import isolated  # noqa: F401
-from apps import app, friends, lines, send
-from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, received, site, start
+from apart import leave_wifi, open_at, site, start
+from apps import PASSPHRASE, app, friends, lines, send
+from family import received
+from nodes import await_routes
 from regions import link, region
 from rig import CONTROL, finish, kill, until
 

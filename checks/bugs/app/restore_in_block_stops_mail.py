@@ -4,9 +4,11 @@ with an emergency. Both are at one gateway, so he must see it at once.
 
 import time
 
-from apps import app, page, send
-from reports_rig import PASSPHRASE, know, one_gateway, press, texts
+from apps import PASSPHRASE, app, page, send
+from commands import press
+from listings import texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben")
 know("ana", cards, "ben"), know("ben", cards, "ana")

@@ -4,9 +4,11 @@ At Hill it shows his text, for want of her roster. Quay comes back. Right: that 
 import time
 
 import isolated  # noqa: F401
-from apps import app, friends, lines, send
+from apart import leave_wifi, open_at, site, start
+from apps import PASSPHRASE, app, friends, lines, send
 from clocks import wrong_clock
-from leads_rig import PASSPHRASE, await_routes, leave_wifi, open_at, received, site, start
+from family import received
+from nodes import await_routes
 from regions import link, region
 from rig import CONTROL, finish, kill, stop, until
 

@@ -2,8 +2,8 @@
 phone, his app hears of that, and he checks in again. Right: her Family no longer has the request, or still says that it may be
 out of date. (CONTROL: the backup is made after he has ended it.)"""
 
-from apps import app, page, send
-from leads_rig import PASSPHRASE, relative, relatives, said
+from apps import PASSPHRASE, app, page, send
+from family import relative, relatives, said
 from rig import CONTROL, finish, kill, until
 
 relatives("ana", "ben")

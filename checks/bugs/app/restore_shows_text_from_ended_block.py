@@ -3,8 +3,8 @@ Right: the text from the block stays away. (CONTROL: she keeps her phone.)"""
 
 import time
 
-from apps import app, lines, page, send
-from leads_rig import PASSPHRASE, relatives
+from apps import PASSPHRASE, app, lines, page, send
+from family import relatives
 from rig import CONTROL, finish, stop
 
 relatives("ana", "ben")

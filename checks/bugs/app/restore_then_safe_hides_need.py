@@ -4,8 +4,8 @@ has her need, or still says that the row is from a backup. It shows her as safe,
 import shutil
 import time
 
-from apps import app, page
-from leads_rig import PASSPHRASE, relative, relatives, said
+from apps import PASSPHRASE, app, page
+from family import relative, relatives, said
 from rig import CONTROL, finish, until
 
 relatives("ana", "ben"), page("ana", 0)

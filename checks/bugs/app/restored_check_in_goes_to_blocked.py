@@ -3,9 +3,10 @@ Right: Eve gets nothing. (CONTROL: Ana runs `list` first.)"""
 
 import time
 
-from apps import app, lines, page, send
-from reports_rig import PASSPHRASE, know, one_gateway, texts
+from apps import PASSPHRASE, app, lines, page, send
+from listings import texts
 from rig import CONTROL, finish, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "eve")
 know("ana", cards, "ben", "eve"), know("ben", cards, "ana"), know("eve", cards, "ana")

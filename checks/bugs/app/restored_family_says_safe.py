@@ -5,9 +5,9 @@ In the control the backup is made after his request."""
 import re
 import time
 
-from apps import app, page, send
+from apps import PASSPHRASE, app, page, send
 from browser import Browser
-from leads_rig import PASSPHRASE, family_screen, relative, relatives, said
+from family import family_screen, relative, relatives, said
 from rig import CONTROL, finish, kill, until
 
 relatives("ana", "ben")

@@ -2,9 +2,11 @@
 backup, and Cai posts again. Her group says that three messages are still on their way, though Cai's app has them as delivered
 and will never send them. Right: no gap is pending. (CONTROL: Cai also posts before the backup.)"""
 
-from apps import app, lines, page, send
-from reports_rig import PASSPHRASE, group, know, members, one_gateway, texts
+from apps import PASSPHRASE, app, lines, page, send
+from groups import group, members
+from listings import texts
 from rig import CONTROL, finish, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "cai")
 know("ben", cards, "ana", "cai")

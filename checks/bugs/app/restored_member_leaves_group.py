@@ -3,10 +3,11 @@ Right: she is still a member. Her app leaves the group in her name, and Ben's la
 
 import time
 
-from apps import app, page, send
-from client_rig import received
-from reports_rig import PASSPHRASE, know, members, one_gateway
+from apps import PASSPHRASE, app, page, send
+from groups import members
+from listings import all_texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "eve")
 know("eve", cards, "ana", "ben"), know("ana", cards, "ben", "eve"), know("ben", cards, "ana", "eve")
@@ -24,7 +25,7 @@ assert send("ben", "street", "The water is rising", "saved")
 until(lambda: time.sleep(1) or members("new") or len(members("ben")) < 3, 90), time.sleep(10)
 assert send("ben", "street", "The bus leaves at six", "saved")
 finish(
-    until(lambda: time.sleep(1) or "The bus leaves at six" in received("new"), 20),
+    until(lambda: time.sleep(1) or "The bus leaves at six" in all_texts("new"), 20),
     "Ana is still a member, and reads Ben's post",
-    f"she is a member: {bool(members('new'))}, and reads {received('new')}; Ben lists {len(members('ben'))}",
+    f"she is a member: {bool(members('new'))}, and reads {all_texts('new')}; Ben lists {len(members('ben'))}",
 )

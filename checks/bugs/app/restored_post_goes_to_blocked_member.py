@@ -3,10 +3,11 @@ She writes to the group. Right: Eve gets no copy, and stays blocked. (CONTROL: t
 
 import time
 
-from apps import app, page, send
-from client_rig import received
-from reports_rig import PASSPHRASE, key, know, members, one_gateway
+from apps import PASSPHRASE, app, page, send
+from groups import members
+from listings import all_texts, key_of
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 _, cards = one_gateway("ana", "ben", "eve")
 know("ben", cards, "ana", "eve"), know("ana", cards, "ben"), know("eve", cards, "ben")
@@ -18,17 +19,18 @@ app("ben", "group", "add", "street", "eve")
 assert until(lambda: members("eve") and len(members("ana")) == 3, 60)
 assert send("eve", "street", "Where is Ana?")
 CONTROL and app("ana", "backup", "ana.backup", input=PASSPHRASE)
-app("ana", "trust", key("eve"), "blocked")
+app("ana", "trust", key_of("eve"), "blocked")
 time.sleep(3), stop(ana)
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 page("new", 3)
 assert until(lambda: time.sleep(1) or len(members("new")) == 3, 90)
 assert send("new", "street", "I am at the school", "saved") and send("eve", "street", "I am coming", "saved")
 until(
-    lambda: time.sleep(1) or "I am at the school" in received("eve") and "I am coming" in received("new"), 40
+    lambda: time.sleep(1) or "I am at the school" in all_texts("eve") and "I am coming" in all_texts("new"),
+    40,
 )
 finish(
-    "I am at the school" not in received("eve") and "I am coming" not in received("new"),
+    "I am at the school" not in all_texts("eve") and "I am coming" not in all_texts("new"),
     "neither reads the other",
-    f"Eve reads {received('eve')}, and Ana reads {received('new')}",
+    f"Eve reads {all_texts('eve')}, and Ana reads {all_texts('new')}",
 )

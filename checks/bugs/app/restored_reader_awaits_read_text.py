@@ -6,7 +6,7 @@ import os
 import time
 
 from apps import app, friends, lines, page, send
-from calls_rig import start
+from nodes import start_first
 from proxies import move_port, throttle
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, kill, until
@@ -15,7 +15,7 @@ PASSPHRASE = "a long passphrase\n"
 region(gateway("west", 0), gateway("east", 1), link("west", "east"))
 ana, ben = friends("west", "east")
 move_port("east", BASE + 3, BASE + 12), throttle(BASE + 3, BASE + 12, 400_000)
-start("west", "east")
+start_first("west", "east")
 page("ana", 0)
 old = page("ben", 1)
 assert send("ana", "ben", "Hi") and send("ben", "ana", "Hello")

@@ -4,8 +4,9 @@ while her app is closed. With no gateway again, she cancels the second, which sh
 
 import time
 
+from apart import at, open_at, site, start
 from apps import app, friends, lines
-from core_rig import at, open_at, received, site, start
+from listings import received
 from regions import region
 from rig import CONTROL, finish, kill
 

@@ -2,8 +2,9 @@
 A gateway saves both while Ben's phone is off. She cancels the second check-in, so the first goes after all. If Ben is shown it, it must be above her text, as it is for her.
 (CONTROL: she doesn't cancel.)"""
 
+from apart import open_at, site, start
 from apps import app, friends, lines
-from core_rig import open_at, received, site, start
+from listings import received
 from regions import region
 from rig import CONTROL, finish, until
 

@@ -4,10 +4,10 @@ Right: her Family has his request for insulin, which is his latest word and whic
 (CONTROL: the gateway is up throughout.)"""
 
 from apps import app, lines, page
-from leads_rig import received, relative, said
+from family import received, relative, said
 from nodes import start_node
-from reports_rig import know, one_gateway
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 FIRST_STATE = "saved" if CONTROL else "waiting"
 quay, cards = one_gateway("ana", "ben")

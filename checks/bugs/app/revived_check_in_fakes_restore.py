@@ -4,8 +4,8 @@ missing message. (CONTROL: she doesn't cancel.)"""
 
 import time
 
+from apart import open_at, site, start
 from apps import app, friends, lines
-from core_rig import open_at, site, start
 from regions import region
 from rig import CONTROL, finish, kill, until
 

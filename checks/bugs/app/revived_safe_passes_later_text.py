@@ -4,10 +4,10 @@ Right: no "I'm safe" stands below his later text, and her Family does not call h
 (CONTROL: the gateway is up throughout.)"""
 
 from apps import app, lines, page, send
-from leads_rig import received, relative
+from family import received, relative
 from nodes import start_node
-from reports_rig import know, one_gateway
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 TEXT = "The roof has fallen in"
 quay, cards = one_gateway("ana", "ben")

@@ -3,11 +3,12 @@ Right: Ben gets it. Nothing is sent, and the button goes. (CONTROL: she had not 
 
 import time
 
-from apps import app, lines, page, send
-from client_rig import ask, received
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import later_clocks
-from reports_rig import PASSPHRASE, know, one_gateway
+from commands import try_press
+from listings import all_texts
 from rig import CONTROL, finish, spawn, stop, until
+from villages import know, one_gateway
 
 TEXT = "Bring insulin"
 env = later_clocks(0)
@@ -32,16 +33,16 @@ assert send("ana", "ben", TEXT, "saved")
 ana = reopen("ana", ana, 74, 1)
 assert until(lambda: line("ana")["state"] == "expired", 30)
 app("ana", "backup", "ana.backup", input=PASSPHRASE)
-CONTROL or ask("ana", do="send_again", message=line("ana")["id"])["answer"]
+CONTROL or try_press("ana", do="send_again", message=line("ana")["id"])["answer"]
 time.sleep(3), stop(ana)
 app("new", "restore", "ana.backup", input=PASSPHRASE)
 new = page("new", 2, env=env)
 time.sleep(5)
 reopen("new", new, 148, 3)
-ask("new", do="send_again", message=line("new")["id"])["answer"]
+try_press("new", do="send_again", message=line("new")["id"])["answer"]
 page("ben", 4, env=env)
 finish(
-    until(lambda: time.sleep(1) or TEXT in received("ben"), 20),
+    until(lambda: time.sleep(1) or TEXT in all_texts("ben"), 20),
     "Ben has the text",
-    f"he has {received('ben')}, and she has {[(it['text'], it['state'], it['is_resent']) for it in lines('new', 'list', 'ben')]}",
+    f"he has {all_texts('ben')}, and she has {[(it['text'], it['state'], it['is_resent']) for it in lines('new', 'list', 'ben')]}",
 )

@@ -3,9 +3,9 @@ on another phone. Right: his request, which came before any block, still stands.
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from clocks import wrong_clock
-from leads_rig import PASSPHRASE, relative, relatives, said
+from family import relative, relatives, said
 from rig import CONTROL, finish, stop
 
 relatives("ana", "ben")

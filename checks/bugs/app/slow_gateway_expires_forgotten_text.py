@@ -3,12 +3,11 @@ Right: the app does not say within minutes that the text has expired. (CONTROL: 
 
 import time
 
-from apps import app, friends, lines, page, send
+from apps import PASSPHRASE, app, friends, lines, page, send
 from clocks import wrong_clock
 from nodes import node, node_counts
 from proxies import Wifi
 from regions import gateway, link, region
-from reports_rig import PASSPHRASE
 from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))

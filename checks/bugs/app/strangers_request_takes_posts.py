@@ -3,8 +3,9 @@ a "family" of only himself and her, which is a request that she has never seen. 
 It accepts the request, and goes to Mal alone. (CONTROL: she has written to the group once.)"""
 
 from apps import app, lines
-from reports_rig import know, one_gateway, texts
+from listings import texts
 from rig import CONTROL, finish
+from villages import know, one_gateway
 
 WORDS = "The key is in the shed"
 

@@ -3,9 +3,11 @@ Both are at one gateway, so he must get her text at once. (CONTROL: she unblocks
 
 import time
 
-from apps import app, page, send
-from reports_rig import PASSPHRASE, know, one_gateway, press, texts
+from apps import PASSPHRASE, app, page, send
+from commands import press
+from listings import texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben")
 know("ana", cards, "ben"), know("ben", cards, "ana")

@@ -5,8 +5,9 @@ import time
 
 from apps import lines, page
 from browser import Browser
-from reports_rig import click, know, metres, one_gateway
 from rig import CONTROL, finish, until
+from screens import click, metres
+from villages import know, one_gateway
 
 TYPED = (
     ["41.49; -71.31", "geo:41.49,-71.31?z=12"]

@@ -3,9 +3,11 @@ it, as he is on her list when she writes and when she has read her mail. His cop
 (CONTROL: Ben changes nothing.)"""
 
 from apps import app, lines, page
+from groups import members
+from listings import texts
 from nodes import start_node
-from reports_rig import know, members, one_gateway, texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben", "cai")
 know("ana", cards, "ben", "cai"), know("ben", cards, "cai")

@@ -5,9 +5,12 @@ on her device. A gateway then comes back. Right: Cai gets no copy, as "each memb
 import time
 
 from apps import app, lines, page, send
+from commands import press
+from groups import members
+from listings import texts
 from nodes import start_node
-from reports_rig import know, members, one_gateway, press, texts
 from rig import CONTROL, finish, stop, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben", "cai")
 know("ana", cards, "ben", "cai")

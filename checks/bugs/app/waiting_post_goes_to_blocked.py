@@ -2,9 +2,10 @@
 seals the post for Eve and sends it. Right: a blocked member gets only her changes to the list. (CONTROL: she blocks Eve first.)"""
 
 from apps import app, page, send
+from listings import texts
 from nodes import start_node
-from reports_rig import know, one_gateway, texts
 from rig import CONTROL, finish, kill, until
+from villages import know, one_gateway
 
 quay, cards = one_gateway("ana", "ben", "eve")
 know("ana", cards, "ben", "eve")

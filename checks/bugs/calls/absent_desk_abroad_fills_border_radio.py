@@ -5,7 +5,8 @@ import re
 import time
 
 from apps import app, lines, resident, send
-from counties_rig import Wifi, appoint, operator, run, start, status, take_plan, treat
+from commands import status
+from counties import Wifi, appoint, operator, run, start, take_plan, treat
 from nodes import node_counts
 from radios import Air
 from regions import channel, gateway, modem, region

@@ -5,7 +5,9 @@ the call there, and his colleague Ida then starts her app. Right: both read her 
 import time
 
 from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

@@ -4,8 +4,9 @@ command says so, and exits with 0. It times out with no word of Hill, and her ow
 import json
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from desks import stages
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, spawn, until
 

@@ -4,8 +4,8 @@ Hal's app shows it. His colleague Ida starts hers afterwards, and must read her 
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, take_plan, treaty
-from reports_rig import county
+from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)

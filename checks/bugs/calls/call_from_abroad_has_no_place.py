@@ -2,7 +2,7 @@
 desk. Right: the desk sees her gateway, or at least that it is in Hill. (CONTROL: the gateway that she finds is Bay's.)"""
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

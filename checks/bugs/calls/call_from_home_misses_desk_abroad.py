@@ -4,9 +4,11 @@ Right: Bea gets the call. She takes it, and Bob sees that when he starts his app
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, calls, run, start, status
+from commands import status
+from counties import Wifi, run, start
 from desks import queue
 from evacuation import WORDS, found_counties
+from listings import calls
 from rig import CONTROL, finish, until
 
 found_counties("bea", "bob"), start("quay", 0, "bay")

@@ -4,8 +4,9 @@ Right: Bea, who has the open call, gets those words. Only Hill's desk does. (CON
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
-from reports_rig import county
+from commands import status
+from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)

@@ -4,7 +4,7 @@ Right: he has the call as new. It never comes to him. (CONTROL: Bea is in Bay.)"
 import time
 
 from apps import app
-from counties_rig import run
+from counties import run
 from desks import queue, stages
 from evacuation import HILL, WORDS, call_bea
 from rig import finish, stop, until

@@ -5,8 +5,10 @@ abroad, and one that nobody touches goes on after a minute. (CONTROL: Bea's app 
 import time
 
 from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from desks import stages
+from listings import calls
 from regions import gateway, link, region
 from rig import CONTROL, finish, stop, until
 

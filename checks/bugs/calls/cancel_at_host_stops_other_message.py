@@ -4,7 +4,9 @@ that it printed. Right: her call is cancelled, or the command fails, and Ben get
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, run, start, status, take_plan, texts, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
+from listings import texts
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

@@ -5,8 +5,8 @@ import time
 
 from apps import app, lines
 from desks import attach, start_desks
+from listings import all_lines
 from rig import CONTROL, finish
-from siblings_rig import all_lines
 
 REPLY = "Go down to the cellar"
 

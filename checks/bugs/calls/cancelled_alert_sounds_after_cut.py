@@ -6,10 +6,10 @@ import socket
 import threading
 import time
 
+from apart import keep_apart
 from apps import app, lines, resident, take_plan
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_counts
+from nodes import node_counts, start_first
 from office import appoint_alerter
 from radios import Air
 from regions import channel, gateway, modem, region, sign
@@ -21,7 +21,7 @@ appoint_alerter("town")
 harbor("region", "alerter", "cove.toml", "Night shift", resident("night", "town"))
 sign(), take_plan("desk", "night"), resident("sam", "isle")
 keep_apart(town=["desk", "night"], isle=["sam"])
-start("town", "isle"), attach("sam", 0)
+start_first("town", "isle"), attach("sam", 0)
 assert until(lambda: len(air.modems) == 2, 30)
 sounded, silenced = {}, {}
 

@@ -4,8 +4,8 @@ Right: the warning stays ended on both. (CONTROL: the link stays up.)"""
 import time
 
 from apps import lines
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

@@ -4,8 +4,8 @@ Right: each shore keeps its own order, as it does with no cut. (CONTROL: the lin
 import time
 
 from apps import lines
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

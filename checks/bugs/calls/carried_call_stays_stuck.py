@@ -4,9 +4,10 @@ Right: once Ana sees it closed and Maria sees her reply delivered, neither node 
 import time
 
 from apps import app, lines, resident, send, take_plan
-from counties_rig import Wifi, run, start
+from counties import Wifi, run, start
 from desks import stages
-from operator_rig import carry, islands, problems, talk
+from islands import carry, islands, problems
+from listings import talk
 from regions import gateway, sign
 from rig import CONTROL, finish, harbor
 

@@ -6,7 +6,8 @@ import time
 
 from apps import app, lines, resident
 from clocks import later_clocks
-from counties_rig import Wifi, appoint, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS
 from regions import gateway, region

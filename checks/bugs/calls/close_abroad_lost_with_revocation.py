@@ -4,7 +4,7 @@ Right: he has no open call. (CONTROL: Bea works in Bay.)"""
 import time
 
 from apps import app, lines, resident
-from counties_rig import operator, run, take_plan
+from counties import operator, run, take_plan
 from desks import queue, stages
 from evacuation import call_bea
 from rig import finish, harbor, stop, until

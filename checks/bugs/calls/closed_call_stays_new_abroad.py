@@ -4,7 +4,7 @@ Right: it leaves Bea's list. It stays there as new, and her take then opens it a
 import time
 
 from apps import app, lines
-from counties_rig import run
+from counties import run
 from desks import queue, queue_with_holders, stages
 from evacuation import WORDS, call_bea
 from rig import finish, until

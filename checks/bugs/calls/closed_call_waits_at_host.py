@@ -4,7 +4,8 @@ Right: he has no open call. (CONTROL: he has not been in Hill before.)"""
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, run, start, status
+from commands import status
+from counties import Wifi, run, start
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, stop, until

@@ -5,7 +5,7 @@ import re
 import time
 
 from apps import app, lines, resident, send
-from counties_rig import Wifi, appoint, operator, run, start, take_plan, treat
+from counties import Wifi, appoint, operator, run, start, take_plan, treat
 from radios import Air
 from regions import channel, gateway, link, modem, region
 from rig import BASE, CONTROL, finish

@@ -5,10 +5,10 @@ Right: both calls reach Tom within minutes, as an emergency text does. (CONTROL:
 import os
 import time
 
+from apart import keep_apart
 from apps import app, resident, send
-from calls_rig import keep_apart, start
 from desks import appoint_desks, attach, queue
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, kill, until
@@ -48,10 +48,10 @@ for who in "ana", "dee", "ben":
     resident(who, "hall")
 app("ben", "add", resident("cai", "hill"))
 keep_apart(hall=["maria", "ana", "dee", "ben"], hill=["tom", "cai"])
-start("hall", "hill")
+start_first("hall", "hill")
 assert until(lambda: ridge.modems, 20)
 for name in "mast", "tower":
-    [relay] = start(name)
+    [relay] = start_first(name)
     assert until(lambda: len(ridge.modems) > len(relays) + 1, 20)
     relays[ridge.modems[-1]] = relay
 attach("maria", 0), attach("tom", 1), attach("cai", 2), attach("ana", 3), attach("dee", 4)

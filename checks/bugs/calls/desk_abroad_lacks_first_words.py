@@ -4,7 +4,8 @@ Right: Bea, the only one on shift, gets the call with the address. She must not 
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, appoint, run, start, status, take_plan
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan
 from desks import queue_with_holders, stages
 from evacuation import BAY, HILL, found_counties
 from rig import CONTROL, finish, stop, until

@@ -4,7 +4,7 @@ Her touches count as a person who has her call before them, so it never goes to 
 import time
 
 from apps import app
-from calls_rig import ask
+from commands import answer_to
 from desks import attach, queue, start_desks
 from rig import CONTROL, finish, until
 
@@ -16,7 +16,7 @@ app("maria", "call", "The roof has come down, and I am trapped")
 
 def has_gone_on():
     if not CONTROL:
-        ask("maria", "attend")
+        answer_to("maria", "attend")
     time.sleep(20)
     return queue("tom")
 

@@ -7,9 +7,10 @@ import shutil
 import time
 
 from apps import app, lines, page, resident
-from calls_rig import ask, start
 from clocks import later_clocks
+from commands import answer_to
 from desks import appoint_desks, attach, queue
+from nodes import start_first
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 
@@ -21,10 +22,12 @@ later_clocks(96)
 old = page("ana", 0)
 time.sleep(3)
 if not CONTROL:
-    open("move.bak", "wb").write(base64.b64decode(ask("ana", "move_out", passphrase="a long passphrase")))
+    open("move.bak", "wb").write(
+        base64.b64decode(answer_to("ana", "move_out", passphrase="a long passphrase"))
+    )
     stop(old), shutil.rmtree("ana")
     app("ana", "restore", "move.bak", input="a long passphrase\n"), page("ana", 2)
-start("hall"), attach("maria", 1)
+start_first("hall"), attach("maria", 1)
 finish(
     until(lambda: time.sleep(2) or queue("maria"), 45),
     "Maria has the call",

@@ -4,7 +4,7 @@ Right: Cat has the call as Bea's, or not at all. It comes to her as new, and she
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from desks import queue_with_holders, stages
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, stop, until

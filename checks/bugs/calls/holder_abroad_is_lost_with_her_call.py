@@ -4,7 +4,8 @@ The operator gives Bea a new card, and she and Bob start their apps in Bay, whos
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, operator, run, start, status, take_plan
+from commands import status
+from counties import Wifi, operator, run, start, take_plan
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, harbor, kill, until

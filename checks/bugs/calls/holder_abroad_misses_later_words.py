@@ -4,9 +4,10 @@ Right: Bea, who holds the call, gets those words. She gets them only once she is
 import time
 
 from apps import app
-from counties_rig import calls, run, texts
+from counties import run
 from desks import stages
 from evacuation import call_bea
+from listings import calls, texts
 from rig import finish, until
 
 _, hers = call_bea()

@@ -4,9 +4,9 @@ Right: each finds out, or is at least told that another desk may have it. Both s
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, take_plan, treaty
+from counties import Wifi, appoint, county, run, start, take_plan, treaty
 from desks import queue_with_holders
-from reports_rig import county
+from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)

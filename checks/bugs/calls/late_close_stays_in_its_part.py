@@ -6,7 +6,8 @@ import time
 
 from apps import app, lines, resident
 from clocks import later_clocks
-from counties_rig import Reach, Wifi, appoint, run, start, status, take_plan, treaty
+from commands import status
+from counties import Reach, Wifi, appoint, run, start, take_plan, treaty
 from desks import queue
 from evacuation import WORDS
 from nodes import start_node

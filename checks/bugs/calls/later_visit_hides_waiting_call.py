@@ -2,7 +2,9 @@
 restarts her app, back on Moor's Wi-Fi. Right: the call that was kept goes to Moor's desk. (CONTROL: she doesn't try Hill's gateway.)"""
 
 from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 

@@ -5,15 +5,16 @@ import time
 
 from apps import app, lines, resident
 from browser import Browser
-from calls_rig import alerts, start
 from desks import attach
+from listings import alerts
+from nodes import start_first
 from office import two_shores
 from rig import CONTROL, finish, kill, until
 
 NEW = "The dam has broken: leave the south shelter now"
 two_shores()
 resident("nia", "north")
-north, _ = start("north", "south")
+north, _ = start_first("north", "south")
 attach("nia", 0)
 page = Browser("nia")
 

@@ -1,15 +1,15 @@
 """Only a radio with 1% duty joins two desks, and nothing fails. Ben, at the hall, texts the hill until texts have used their part of the hour's duty.
-Nobody is at Maria's laptop in the hall. Six residents call, 5 s apart. Tom's app runs on the hill.
+Nobody is at Maria's laptop in the hall. Twelve residents call, 2 s apart. Tom's app runs on the hill.
 Right: each call reaches Tom soon after its untouched minute, as the modem has duty left for emergencies. (Control: nobody texts.)"""
 
 import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, resident, send
-from calls_rig import keep_apart, start
 from desks import appoint_desks, attach, queue
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -21,8 +21,14 @@ CALLS = {
     "fay": "The roof is off",
     "gus": "We are in the attic",
     "hal": "I smell gas",
+    "ida": "The wall has come down",
+    "jon": "A wire is sparking",
+    "kim": "My son is missing",
+    "lou": "The boat has sunk",
+    "max": "We can't get out",
+    "ned": "The house is on fire",
 }
-WATCH_S = int(os.environ.get("WATCH", 180))
+WATCH_S = int(os.environ.get("WATCH", 100))
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 region(
     gateway("hall", 0) + radio,
@@ -34,7 +40,7 @@ for who in [*CALLS, "ben"]:
     resident(who, "hall")
 app("ben", "add", resident("cai", "hill"))
 keep_apart(hall=["maria", "ben", *CALLS], hill=["tom", "cai"])
-start("hall", "hill")
+start_first("hall", "hill")
 attach("maria", 0), attach("tom", 1), attach("cai", 2), attach("ben", 3)
 assert send("ben", "cai", "Are you there?", "delivered", 120)
 if not CONTROL:
@@ -46,7 +52,7 @@ if not CONTROL:
         time.sleep(4)
     assert air.seconds > 22, air.seconds
 for who, words in CALLS.items():
-    app(who, "call", words), time.sleep(5)
+    app(who, "call", words), time.sleep(2)
 
 
 def toms():
@@ -55,9 +61,9 @@ def toms():
 
 has_all = until(lambda: len(toms()) == len(CALLS) or time.sleep(3), WATCH_S)
 problems = node_status(0)["problems"]
-crossed = [send("ben", "cai", words, "delivered", 20, "--emergency") for words in CALLS.values()]
+crossed = [send("ben", "cai", words, "delivered", 10, "--emergency") for words in list(CALLS.values())[:2]]
 finish(
     has_all,
-    "all six calls go on to Tom",
-    f"after {WATCH_S} s Tom has {toms()}, and the hall's problems are {problems}; the same words as emergency texts then crossed: {crossed}",
+    "all twelve calls go on to Tom",
+    f"after {WATCH_S} s Tom has {toms()}, and the hall's problems are {problems}; two of them as emergency texts then crossed: {crossed}",
 )

@@ -6,8 +6,9 @@ import shutil
 import time
 
 from apps import app, lines, page, resident, send
-from calls_rig import ask, start
+from commands import answer_to
 from desks import appoint_desks, attach, queue, stages
+from nodes import start_first
 from regions import gateway, link, region
 from rig import CONTROL, finish, stop, until
 
@@ -22,8 +23,8 @@ region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 appoint_desks({"maria": "hall", "tom": "hill"}), resident("ana", "hall")
 app("ana", "call", "My father can't breathe", "--until", "waiting")
 old = page("ana", 0)
-open("move.bak", "wb").write(base64.b64decode(ask("ana", "move_out", passphrase="a long passphrase")))
-stop(old), start("hall", "hill")
+open("move.bak", "wb").write(base64.b64decode(answer_to("ana", "move_out", passphrase="a long passphrase")))
+stop(old), start_first("hall", "hill")
 maria, _, ana = attach("maria", 1), attach("tom", 2), move_in(3)
 for call in until(lambda: lines("maria", "calls"), 10):
     assert send("maria", call["contact"], "Take him to the school")

@@ -5,10 +5,11 @@ import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, lines, resident, send
-from calls_rig import keep_apart, start
-from counties_rig import texts
 from desks import appoint_desks, attach, queue
+from listings import texts
+from nodes import start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -26,7 +27,7 @@ for who in [*CALLERS, "ben"]:
     resident(who, "hall")
 app("ben", "add", resident("cai", "hill")), app("cai", "add", app("ben", "card").stdout.strip())
 keep_apart(hall=["maria", "ben", *CALLERS], hill=["tom", "cai"])
-start("hall", "hill")
+start_first("hall", "hill")
 attach("maria", 0), attach("tom", 1), attach("cai", 2), attach("ben", 3)
 assert send("ben", "cai", "Are you there?", "delivered", 120)
 for letters in 3000, 2000, *[500] * 6:

@@ -5,19 +5,18 @@ import base64
 import shutil
 
 from apps import app, lines, page
-from calls_rig import ask
-from counties_rig import status
+from commands import answer_to, status
 from desks import attach, start_desks
 from rig import CONTROL, finish, stop, until
 
 start_desks(("maria", "hall"))
 _, old = attach("maria", 0), page("ana", 1)
-ask("ana", "share_name", is_shared=not CONTROL)
-backup = ask("ana", "move_out", passphrase="a long passphrase")
+answer_to("ana", "share_name", is_shared=not CONTROL)
+backup = answer_to("ana", "move_out", passphrase="a long passphrase")
 if not CONTROL:
-    ask("ana", "share_name", is_shared=False)
+    answer_to("ana", "share_name", is_shared=False)
 if not status("ana")["is_moved_out"]:
-    backup = ask("ana", "move_out", passphrase="a long passphrase")
+    backup = answer_to("ana", "move_out", passphrase="a long passphrase")
 open("move.bak", "wb").write(base64.b64decode(backup))
 stop(old), shutil.rmtree("ana")
 app("ana", "restore", "move.bak", input="a long passphrase\n"), attach("ana", 2)

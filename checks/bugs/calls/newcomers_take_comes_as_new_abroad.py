@@ -4,7 +4,8 @@ Right: Bea has it as Cat's, or not at all. It comes to her as new, and if she ta
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, appoint, run, start, status, take_plan
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan
 from desks import queue_with_holders
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, until

@@ -2,8 +2,10 @@
 Right: Hill's desk has her call when the Wi-Fi is back. (CONTROL: the Wi-Fi stays up.)"""
 
 from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from desks import stages
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

@@ -3,9 +3,10 @@ Right: a person gets the call, as under 0.5.0. Bea's app now declines it in sile
 
 import time
 
-from counties_rig import Wifi, calls, start
+from counties import Wifi, start
 from desks import stages
 from evacuation import BAY, HILL, WORDS, call_on_the_road, found_counties
+from listings import calls
 from nodes import node_counts
 from rig import CONTROL, finish, until
 

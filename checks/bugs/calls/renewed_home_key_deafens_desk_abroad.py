@@ -5,9 +5,11 @@ Right: Bea, the only one on shift, has the call. (CONTROL: the gateway is reinst
 import time
 
 from apps import app, resident
-from counties_rig import Wifi, calls, operator, run, start, status
+from commands import status
+from counties import Wifi, operator, run, start
 from desks import stages
 from evacuation import BAY, HILL, WORDS, found_counties
+from listings import calls
 from rig import CONTROL, finish, harbor, stop, until
 
 found_counties("bea", "bob")

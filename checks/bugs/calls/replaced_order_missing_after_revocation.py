@@ -3,9 +3,10 @@ Right, by A8: the order holds again at Farm, whose link was up long after it was
 
 import time
 
+from apart import cables, keep_apart
 from apps import app, lines, publish, resident, take_plan
-from calls_rig import alerts, cables, keep_apart, start
-from nodes import node_counts
+from listings import alerts
+from nodes import node_counts, start_first
 from office import in_force
 from regions import gateway, link, region, sign
 from rig import CONTROL, finish, harbor, until
@@ -16,7 +17,7 @@ for name in "maria", "olga":
 sign(), take_plan("maria", "olga"), resident("ana", "farm")
 set_link = cables("hall", "farm")
 keep_apart(hall=["maria", "olga"], farm=["ana"])
-set_link(CONTROL), start("hall", "farm")
+set_link(CONTROL), start_first("hall", "farm")
 thread = lines("maria", "alert", "send", "Leave now")[0]["thread"]
 assert in_force("olga") and (not CONTROL or until(lambda: in_force("ana"), 30))
 app("olga", "alert", "cancel", thread)

@@ -6,10 +6,10 @@ import time
 
 from apps import app, lines, resident
 from desks import appoint_desks, attach
+from listings import all_lines
 from nodes import start_node
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
-from siblings_rig import all_lines
 
 REPLY = "Go down to the cellar"
 

@@ -4,7 +4,7 @@ Right: he reads what Ana has been told. He has the call without that reply. (CON
 import time
 
 from apps import app, lines
-from counties_rig import run
+from counties import run
 from evacuation import call_bea
 from rig import finish, until
 

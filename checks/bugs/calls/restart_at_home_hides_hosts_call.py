@@ -4,7 +4,9 @@ Right: her open call is still listed. (CONTROL: no restart.)"""
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 

@@ -4,8 +4,8 @@ Her phone dies, and the operator lists Tom. Right: he sees the name that the cal
 import shutil
 import time
 
-from apps import app, lines, resident, take_plan
-from calls_rig import ask, publish_by
+from apps import app, lines, publish_by, resident, take_plan
+from commands import answer_to
 from desks import attach, start_desks
 from regions import sign
 from rig import CONTROL, finish, harbor, kill, until
@@ -17,9 +17,9 @@ def names(who):
 
 start_desks(("maria", "hall"), ("dev", "hall")), resident("operator", "hall")
 maria, dev, ana = attach("maria", 0), attach("dev", 1), attach("ana", 2)
-ask("ana", "share_name", is_shared=True), time.sleep(5)
+answer_to("ana", "share_name", is_shared=True), time.sleep(5)
 app("maria", "backup", "early.bak", input="a long passphrase\n")
-ask("ana", "rename", name="Rosa"), time.sleep(8)
+answer_to("ana", "rename", name="Rosa"), time.sleep(8)
 kill(dev)
 if not CONTROL:
     kill(maria), shutil.rmtree("maria")

@@ -5,7 +5,7 @@ import shutil
 import time
 
 from apps import app, lines
-from calls_rig import ask
+from commands import answer_to
 from desks import attach, start_desks
 from rig import CONTROL, finish, kill, until
 
@@ -19,7 +19,7 @@ maria, _ = attach("maria", 0), attach("dev", 1)
 app("maria", "backup", "early.bak", input="a long passphrase\n")
 ana = attach("ana", 2)
 # The page does this as it makes the identity.
-ask("ana", "share_name", is_shared=True)
+answer_to("ana", "share_name", is_shared=True)
 time.sleep(5)
 app("maria", "backup", "late.bak", input="a long passphrase\n")
 app("ana", "call", "--with-name", "The water is in the house")

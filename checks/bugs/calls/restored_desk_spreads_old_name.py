@@ -5,7 +5,7 @@ import shutil
 import time
 
 from apps import app, lines
-from calls_rig import ask
+from commands import answer_to
 from desks import attach, start_desks
 from rig import CONTROL, finish, kill, until
 
@@ -16,9 +16,9 @@ def names(who):
 
 start_desks(("maria", "hall"), ("dev", "hall"))
 maria, _, _ = attach("maria", 0), attach("dev", 1), attach("ana", 2)
-ask("ana", "share_name", is_shared=True), time.sleep(5)
+answer_to("ana", "share_name", is_shared=True), time.sleep(5)
 app("maria", "backup", "early.bak", input="a long passphrase\n")
-ask("ana", "rename", name="Rosa"), time.sleep(8)
+answer_to("ana", "rename", name="Rosa"), time.sleep(8)
 if not CONTROL:
     kill(maria), shutil.rmtree("maria")
     app("maria", "restore", "early.bak", input="a long passphrase\n")

@@ -4,10 +4,9 @@ restored, and before it reaches the gateway she writes that no boat is coming. R
 
 import time
 
-from apps import app, lines, page, send
+from apps import PASSPHRASE, app, lines, page, send
 from desks import attach, start_desks
 from nodes import node
-from reports_rig import PASSPHRASE
 from rig import CONTROL, finish, kill, stop, until
 
 REPLIES = ["How many are you?", "Go upstairs", "A boat is on its way", "No boat is coming: walk out"]

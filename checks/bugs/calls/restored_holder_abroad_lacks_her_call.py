@@ -5,7 +5,8 @@ import shutil
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, run, start, status
+from commands import status
+from counties import Wifi, run, start
 from desks import queue_with_holders, stages
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, kill, until

@@ -7,9 +7,9 @@ import time
 
 from apps import app, lines, resident, take_plan
 from clocks import later_clocks
-from counties_rig import Wifi, run, start
+from counties import Wifi, run, start
 from desks import queue, stages
-from operator_rig import islands
+from islands import islands
 from regions import gateway, sign
 from rig import CONTROL, finish, harbor, stop
 

@@ -4,9 +4,11 @@ Right: Bea, the only one on shift, has the call. Without the new plan she could 
 import time
 
 from apps import app, resident
-from counties_rig import Wifi, calls, operator, run, start, status
+from commands import status
+from counties import Wifi, operator, run, start
 from desks import stages
 from evacuation import BAY, HILL, WORDS, found_counties
+from listings import calls
 from rig import CONTROL, finish, harbor, until
 
 found_counties("bea", "bob"), start("quay", BAY, "bay")

@@ -4,8 +4,8 @@ and her own line still shows the position. (CONTROL: 5 minutes. The time passes 
 
 from apps import app, lines, resident
 from clocks import wrong_clock
-from counties_rig import Wifi, appoint, calls, run, start, take_plan, treaty
-from reports_rig import county
+from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)

@@ -4,8 +4,8 @@ The south's opens that same Update a little later. The link comes back. Right: a
 import time
 
 from apps import app, lines
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

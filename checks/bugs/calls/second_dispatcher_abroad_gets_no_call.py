@@ -3,9 +3,10 @@ Right: Bob gets the call. It waits for Bea alone. (CONTROL: it is Bea who is the
 
 import time
 
-from counties_rig import Wifi, calls
+from counties import Wifi
 from desks import stages
 from evacuation import HILL, WORDS, call_on_the_road, found_counties
+from listings import calls
 from rig import CONTROL, finish, until
 
 found_counties("bea", "bob")

@@ -4,9 +4,11 @@ Right: the call goes on to Bob after a minute, and Bea's list shows his take. (C
 import time
 
 from apps import app, lines, resident
-from counties_rig import Reach, Wifi, appoint, calls, run, start, status, take_plan, treaty
+from commands import status
+from counties import Reach, Wifi, appoint, run, start, take_plan, treaty
 from desks import queue
 from evacuation import WORDS
+from listings import calls
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until
 

@@ -4,9 +4,9 @@ today's date. (CONTROL: the hall's clock is right.)"""
 
 import time
 
+from apart import at, counts, open_at, site, start
 from apps import app, lines, resident
 from clocks import wrong_clock
-from core_rig import at, counts, open_at, site, start
 from desks import appoint_desks
 from regions import link, region
 from rig import CONTROL, finish, until

@@ -4,9 +4,9 @@ the words in order. (CONTROL: the hall's clock is right.)"""
 
 import time
 
+from apart import counts, open_at, site, start
 from apps import app, lines, resident
 from clocks import wrong_clock
-from core_rig import counts, open_at, site, start
 from desks import appoint_desks
 from regions import link, region
 from rig import CONTROL, finish, until

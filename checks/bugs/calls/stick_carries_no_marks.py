@@ -4,9 +4,10 @@ call, and Ivan should have Maria's reply. In the control a link joins the two no
 
 import time
 
+from apart import open_ports, site, stay_at
 from apps import app, lines, publish, resident, send, take_plan
 from desks import attach, queue, queue_with_holders
-from operator_rig import carry, islands, open_ports, site, start, stay_at
+from islands import carry, islands, start
 from regions import link, sign
 from rig import CONTROL, finish, harbor, until
 

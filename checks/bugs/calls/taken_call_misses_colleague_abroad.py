@@ -4,7 +4,7 @@ Right: he has the open call. (CONTROL: he starts in Bay.)"""
 import time
 
 from apps import app, lines
-from counties_rig import Wifi, run, start
+from counties import Wifi, run, start
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, stop, until

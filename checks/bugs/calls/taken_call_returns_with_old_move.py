@@ -8,9 +8,10 @@ import shutil
 import time
 
 from apps import app, lines, page, resident
-from calls_rig import ask, start
 from clocks import later_clocks
+from commands import answer_to
 from desks import appoint_desks, attach, queue, stages
+from nodes import start_first
 from regions import gateway, link, region
 from rig import CONTROL, finish, stop, until
 
@@ -26,8 +27,8 @@ region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 appoint_desks({"maria": "hall", "tom": "hill"}), resident("ana", "hall")
 app("ana", "call", "My father can't breathe", "--until", "waiting")
 old = page("ana", 0)
-open("move.bak", "wb").write(base64.b64decode(ask("ana", "move_out", passphrase="a long passphrase")))
-stop(old), start("hall", "hill")
+open("move.bak", "wb").write(base64.b64decode(answer_to("ana", "move_out", passphrase="a long passphrase")))
+stop(old), start_first("hall", "hill")
 maria, ana = attach("maria", 1), move_in(3)
 for call in until(lambda: lines("maria", "calls"), 10):
     app("maria", "mark", "closed" if CONTROL else "taken", call["id"])

@@ -4,8 +4,8 @@ Right: the two threads are one alert, which stays cancelled. (CONTROL: she cance
 import time
 
 from apps import app, lines
-from calls_rig import alerts
 from desks import attach
+from listings import alerts
 from office import box, cap, headlines, placed_info
 from rig import CONTROL, finish, until
 from shores import start_apart

@@ -3,10 +3,10 @@ Right: an unlisted key begins nothing new, so it doesn't sound for Ana at Hall, 
 
 import shutil
 
+from apart import cables, keep_apart
 from apps import app, publish, resident, take_plan
-from calls_rig import cables, keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from office import in_force
 from regions import gateway, link, region, sign
 from rig import CONTROL, finish, harbor, until
@@ -17,7 +17,7 @@ harbor("region", "alerter", "cove.toml", "olga", resident("olga", "farm"))
 sign(), take_plan("olga"), resident("ana", "hall")
 set_link = cables("hall", "farm")
 keep_apart(hall=["ana"], farm=["olga"])
-start("hall", "farm"), attach("ana", 0)
+start_first("hall", "farm"), attach("ana", 0)
 set_link(False)
 old = node_status(0)["plan_serial"]
 harbor("region", "revoke", "cove.toml", "olga", "--alerter") if CONTROL else shutil.copy(

@@ -4,7 +4,7 @@ Right: Bob's desk has every line that Ana has been told. (CONTROL: Bea works in 
 import time
 
 from apps import app, lines, resident
-from counties_rig import operator, run
+from counties import operator, run
 from evacuation import call_bea
 from rig import finish, harbor
 

@@ -4,7 +4,8 @@ Right: Bob's desk has every line that Ana has been told. (CONTROL: Bea stays lis
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, operator, run, start, status, take_plan
+from commands import status
+from counties import Wifi, operator, run, start, take_plan
 from evacuation import BAY, WORDS, found_counties
 from rig import CONTROL, finish, harbor, until
 

@@ -4,9 +4,11 @@ Right: the call, which nobody takes, reaches him. (CONTROL: he works in Bay.)"""
 import time
 
 from apps import app
-from counties_rig import Wifi, calls, run, start, status
+from commands import status
+from counties import Wifi, run, start
 from desks import stages
 from evacuation import BAY, HILL, WORDS, found_counties
+from listings import calls
 from rig import CONTROL, finish, until
 
 found_counties("bea", "bob"), start("quay", BAY, "bay")

@@ -3,7 +3,9 @@
 (CONTROL: she has visited only the second.)"""
 
 from apps import app, resident
-from counties_rig import Wifi, appoint, calls, run, start, status, take_plan
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

@@ -3,7 +3,8 @@ command. Right: it exits with 0, and only her own desk gets the words. It says "
 given them as a new call when she is next there. (CONTROL: she runs `status` at home first.)"""
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, calls, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, take_plan, treaty
+from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

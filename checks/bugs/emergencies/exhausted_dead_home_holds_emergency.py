@@ -6,10 +6,10 @@ import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, friends, lines, resident, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_counts, node_status
+from nodes import node_counts, node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, kill, until
@@ -36,7 +36,7 @@ CALLERS, cai = [f"caller{n}" for n in range(24)], resident("cai", "hall")
 for who in CALLERS:
     resident(who, "hill"), app(who, "add", cai)
 keep_apart(hall=["ana"], hill=CALLERS, farm=["ben"])
-_, hill, _ = start(*NAMES)
+_, hill, _ = start_first(*NAMES)
 attach("ana", 0)
 for who in CALLERS[: 1 if CONTROL else None]:
     for _ in range(3):

@@ -9,8 +9,9 @@ import socket
 import time
 from pathlib import Path
 
+from apart import counts, open_at, report, site, start
 from apps import lines, resident
-from core_rig import counts, open_at, received, report, site, start
+from listings import received
 from regions import region
 from rig import CONTROL, finish, kill, stop, until
 

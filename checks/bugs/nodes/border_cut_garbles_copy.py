@@ -7,7 +7,7 @@ import shutil
 import time
 
 from apps import app, lines, resident, send
-from counties_rig import Reach, Wifi, run, start, treaty
+from counties import Reach, Wifi, run, start, treaty
 from nodes import node_counts, start_node
 from proxies import Narrow
 from regions import gateway, link, region

@@ -5,10 +5,11 @@ import os
 import shutil
 import time
 
+from apart import at, counts, open_at, site, start, start_all
 from apps import resident
+from listings import received
 from regions import link, region
 from rig import CONTROL, finish, kill, stop, until
-from siblings_rig import at, counts, open_at, received, site, start, start_all
 
 
 def held():

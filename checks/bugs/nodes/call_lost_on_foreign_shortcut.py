@@ -5,13 +5,13 @@ In the control the direct link has no such node in it."""
 import os
 import time
 
+from apart import fence_shores
 from apps import app, page, resident
 from desks import appoint_desks, queue
 from nodes import node, node_counts, node_status
 from regions import gateway, link, region
 from relay import Relay
 from rig import BASE, CONTROL, finish, stop, until
-from stress_rig import keep_apart
 
 region(
     gateway("quay", 0),
@@ -34,7 +34,7 @@ if not os.environ.get("NO_MAST"):
         ),
         30,
     )
-shores = keep_apart(2)
+shores = fence_shores(2)
 page("dora", 0, **shores[0]), page("eli", 1, **shores[1])
 anas_app = page("ana", 2, **shores[0])
 time.sleep(10)

@@ -4,9 +4,11 @@ In the control no link joins Pier to Chapel, and the stick calls at each."""
 
 import time
 
+from apart import open_ports, site, stay_at
 from apps import resident, send
 from desks import attach
-from operator_rig import carry, islands, open_ports, problems, site, start, stay_at, talk
+from islands import carry, islands, problems, start
+from listings import talk
 from regions import link
 from rig import CONTROL, finish, until
 

@@ -6,11 +6,12 @@ import os
 import shutil
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
+from long_cable import Line
 from regions import region
 from rig import BASE, CONTROL, finish, kill, until
-from stress_rig import Line
 
 region(
     site("hall", 0),

@@ -3,8 +3,8 @@ emergency, which is delivered at once. A minute later no node should say that an
 
 import time
 
+from apart import open_at, report, site, start_all
 from apps import app, resident
-from core_rig import open_at, report, site, start_all
 from regions import link, region
 from rig import CONTROL, finish, until
 

@@ -8,8 +8,9 @@ from collections import Counter
 
 import isolated  # noqa: F401
 from apps import app, friends, lines, resident, send
-from counties_rig import Wifi, run, start, texts
+from counties import Wifi, run, start
 from folders import DATA, mount
+from listings import texts
 from nodes import node_status
 from regions import gateway, link, region
 from rig import CONTROL, finish, until

@@ -12,8 +12,8 @@ The control leaves the ordinary texts out.
 import json
 import subprocess
 
-from buyer_rig import link, node, scenario, step
 from rig import CONTROL, HARBOR, finish
+from scenarios import link, node, scenario, step
 
 pairs = [(f"a{number}", f"b{number}") for number in range(100)]
 homes = {"sara": "A", "rita": "A", "dan": "B"} | {who: who[0].upper() for pair in pairs for who in pair}

@@ -6,11 +6,12 @@ import os
 import shutil
 import time
 
+from apart import fence_shores
 from apps import app, lines, page, resident, send
+from long_cable import Line
 from nodes import node, node_counts
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, kill, until
-from stress_rig import Line, keep_apart
 
 region(
     gateway("quay", 0, storage_mib=512),
@@ -22,7 +23,7 @@ fiber, sky = Line("quay", "fiber", 1, BASE + 10), Line("quay", "sky", 1, BASE + 
 ana, cai, dee = resident("ana", "quay"), resident("cai", "quay"), resident("dee", "quay")
 quay, isle = node("quay"), node("isle")
 assert until(lambda: [link["up"] for link in node_counts(0).get("links", [])] == [True, True], 30)
-shores = keep_apart(2)
+shores = fence_shores(2)
 anas_app = page("ana", 0, **shores[0])
 for _ in range(0 if CONTROL else 6):
     open("family.jpg", "wb").write(os.urandom(2_000_000))

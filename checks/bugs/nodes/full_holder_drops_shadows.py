@@ -6,11 +6,12 @@ import base64
 import os
 import time
 
+from apart import at, counts, open_at, site, start
 from apps import resident
+from listings import received
 from radios import Air
 from regions import channel, link, modem, region
 from rig import BASE, CONTROL, finish, kill, until
-from siblings_rig import at, counts, open_at, received, site, start
 
 
 def percent():

@@ -5,9 +5,10 @@ import os
 import shutil
 import time
 
+from apart import at, counts, open_at, site, start, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, site, start, start_all
-from counties_rig import Reach
+from counties import Reach
+from listings import received
 from proxies import Narrow
 from regions import link, region
 from rig import BASE, CONTROL, finish, kill, until

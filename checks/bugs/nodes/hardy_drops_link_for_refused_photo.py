@@ -5,17 +5,18 @@ In the control she sends only the photos that fit."""
 import os
 import time
 
+from apart import fence_shores
 from apps import app, lines, page, resident, send
+from hardy import Hardy
 from nodes import node_status, start_node
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until
-from stress_rig import Hardy, keep_apart
 
 region(gateway("quay", 0, storage_mib=256), gateway("isle", 1, storage_mib=16), link("quay", "isle"))
 carried = Hardy(BASE + 10).stand_in("quay", "isle", 10_000_000)
 ana, ben, cai = resident("ana", "quay"), resident("ben", "isle"), resident("cai", "isle")
 start_node("quay", 0, 10), start_node("isle", 1, 10)
-shores = keep_apart(2)
+shores = fence_shores(2)
 page("ana", 0, **shores[0]), page("ben", 1, **shores[1])
 assert send("ana", ben, "Can you hear me?")
 for _ in range(photos := 2 if CONTROL else 5):

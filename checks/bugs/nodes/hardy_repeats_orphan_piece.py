@@ -4,11 +4,12 @@ Ana sends an emergency and a text. They and the photo must all arrive within two
 import os
 import time
 
+from apart import fence_shores
 from apps import app, lines, page, resident, send
+from hardy import Hardy
 from nodes import node_status, start_node
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, kill, until
-from stress_rig import Hardy, keep_apart
 
 region(
     gateway("quay", 0),
@@ -19,7 +20,7 @@ carried = Hardy(BASE + 10).stand_in("quay", "isle", 2_000_000)
 ana, ben = resident("ana", "quay"), resident("ben", "isle")
 start_node("quay", 0, 10)
 isle = start_node("isle", 1, 10)
-shores = keep_apart(2)
+shores = fence_shores(2)
 page("ana", 0, **shores[0]), page("ben", 1, **shores[1])
 assert send("ana", ben, "Can you hear me?")
 open("roof.jpg", "wb").write(os.urandom(1_500_000))

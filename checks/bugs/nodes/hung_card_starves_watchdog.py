@@ -14,10 +14,10 @@ import threading
 import time
 
 from apps import page, resident, send
+from long_cable import Line
 from nodes import node, node_counts
 from regions import gateway, link, region
 from rig import BASE, CONTROL, TMP, finish, spawn, until
-from stress_rig import Line
 
 PERIOD_S, feeds = 20, []
 

@@ -8,10 +8,10 @@ import os
 import time
 import tty
 
+from apart import keep_apart
 from apps import friends, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, harbor, until
@@ -25,7 +25,7 @@ region(
 )
 friends("hall", "isle")
 keep_apart(hall=["ana"], isle=["ben"])
-start("hall", "isle"), attach("ana", 0), attach("ben", 1)
+start_first("hall", "isle"), attach("ana", 0), attach("ben", 1)
 assert send("ben", "ana", "All well", "delivered", 60)
 air.deaf.add(board)
 if CONTROL:

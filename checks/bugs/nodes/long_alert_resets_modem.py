@@ -5,9 +5,10 @@ import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, lines, resident, send, take_plan
-from calls_rig import keep_apart, start
 from desks import attach
+from nodes import start_first
 from radios import Air
 from regions import channel, gateway, modem, region, sign
 from rig import BASE, CONTROL, finish, harbor, until
@@ -19,7 +20,7 @@ harbor("region", "alerter", "cove.toml", "County", desk), sign()
 take_plan("desk")
 ana = resident("ana", "isle")
 keep_apart(hall=["desk"], isle=["ana"])
-start("hall", "isle")
+start_first("hall", "isle")
 attach("desk", 0), attach("ana", 1)
 time.sleep(40)
 heard = None

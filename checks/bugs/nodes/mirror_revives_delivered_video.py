@@ -5,8 +5,8 @@ short text must be delivered, and not refused. In the control School loses power
 import os
 import time
 
+from apart import counts, open_at, site, start, start_all
 from apps import app, lines, resident
-from core_rig import counts, open_at, site, start, start_all
 from regions import link, region
 from rig import CONTROL, finish, kill, until
 

@@ -4,11 +4,12 @@ take it. Shed then loses power, Isle is destroyed, and Ben comes to Hall. Right:
 import signal
 import time
 
+from apart import at, counts, open_at, site, start, wifi
 from apps import resident
+from listings import received
 from radios import Air
 from regions import channel, link, modem, region, sign
 from rig import BASE, CONTROL, finish, kill, until
-from siblings_rig import at, counts, open_at, received, site, start, wifi
 
 NAMES = ("hall", "shed", "isle")
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")

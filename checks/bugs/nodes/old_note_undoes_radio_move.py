@@ -5,10 +5,11 @@ emergency. It must be shown within three minutes. In the control School comes ba
 import os
 import time
 
+from apart import at, open_at, site, start
 from apps import resident
 from clocks import later_clocks
-from leads_rig import at, await_routes, open_at, received, site, start
-from nodes import node_counts, node_status
+from family import received
+from nodes import await_routes, node_counts, node_status
 from radios import Air
 from regions import channel, link, modem, region
 from rig import BASE, CONTROL, finish, kill, stop, until

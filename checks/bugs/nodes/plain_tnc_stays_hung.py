@@ -8,8 +8,8 @@ import time
 
 from apps import friends, send
 from desks import attach
+from islands import problems
 from nodes import start_node
-from operator_rig import problems
 from regions import channel, gateway, modem, region, sign
 from rig import BASE, CONTROL, finish, stop, until
 

@@ -10,10 +10,10 @@ import subprocess
 import time
 import tty
 
+from apart import keep_apart
 from apps import friends, publish, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, harbor, until
@@ -42,7 +42,7 @@ region(
 friends("hall", "isle")
 keep_apart(hall=["ana"], isle=["ben"])
 ends = plug("/dev/ttyACM0")
-start("hall", "isle"), attach("ana", 0), attach("ben", 1)
+start_first("hall", "isle"), attach("ana", 0), attach("ben", 1)
 assert until(lambda: node_status(1)["modems"][0]["attached"], 20)
 os.unlink(LASTING), os.unlink("/dev/ttyACM0"), air.modems.remove(ends[0]), time.sleep(0.2)
 os.close(ends[0]), os.close(ends[1]), time.sleep(2), plug("/dev/ttyACM1")

@@ -5,11 +5,12 @@ Right: Ben gets that too. (CONTROL: they are also restarted just after the new p
 import signal
 import time
 
+from apart import at, counts, open_at, site, start, wifi
 from apps import resident
+from listings import received
 from radios import Air
 from regions import channel, link, modem, region, sign
 from rig import BASE, CONTROL, finish, stop, until
-from siblings_rig import at, counts, open_at, received, site, start, wifi
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(

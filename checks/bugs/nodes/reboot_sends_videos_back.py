@@ -5,8 +5,8 @@ at Hall. It would cross in 2 s, and must arrive within a minute. (CONTROL: Hall 
 import os
 import time
 
+from apart import at, counts, open_at, site, start, start_all
 from apps import resident
-from core_rig import at, counts, open_at, site, start, start_all
 from proxies import Narrow
 from regions import link, region
 from rig import BASE, CONTROL, finish, kill, until

@@ -6,10 +6,10 @@ import base64
 import os
 import time
 
+from apart import cables, keep_apart
 from apps import app, friends, lines, resident, send
-from calls_rig import cables, keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, link, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -36,7 +36,7 @@ for who, aunt in zip(WRITERS, AUNTS, strict=True):
 keep_apart(hall=["ana"], hill=["ben", *WRITERS, *AUNTS])
 set_up = cables("hall", "hill")
 set_up(False)
-start("hall", "hill")
+start_first("hall", "hill")
 attach("ana", 0)
 for who in [] if CONTROL else WRITERS:
     for letters in 8000, 300:

@@ -5,8 +5,9 @@ Right: all are shown within 150 s. (CONTROL: Quay has 512 MiB, and refuses none.
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
 from proxies import Narrow
 from regions import link, region
 from rig import BASE, CONTROL, finish, until

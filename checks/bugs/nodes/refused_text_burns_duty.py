@@ -6,10 +6,10 @@ import base64
 import os
 import time
 
+from apart import keep_apart
 from apps import app, lines, resident, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -33,7 +33,7 @@ for who in WRITERS:
     resident(who, "hill"), app(who, "add", resident(who + "s-aunt", "hill"), "--name", "away")
 app("ana", "add", ben), app("ana", "add", cai), app("dee", "add", cai), app("cai", "add", dee)
 keep_apart(hall=["ana", "dee"], hill=WRITERS, farm=["cai"])
-start("hall", "hill", "farm")
+start_first("hall", "hill", "farm")
 attach("cai", 0)
 for who in WRITERS:
     for letters in 8000, 300:

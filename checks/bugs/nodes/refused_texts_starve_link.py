@@ -5,8 +5,9 @@ delivered within four minutes. In the control Quay is just as full, and the 150 
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import app, lines, resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
 from regions import link, region
 from rig import CONTROL, finish, stop, until
 

@@ -5,8 +5,9 @@ Right: he gets the video. (CONTROL: they save only three photos.)"""
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
 from regions import link, region
 from rig import CONTROL, finish, kill, until
 

@@ -7,26 +7,25 @@ import shutil
 import time
 
 from apps import friends, lines, send
-from calls_rig import start
-from nodes import node_status
+from nodes import node_status, start_first
 from regions import gateway, region
 from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0))
 friends("hall", "hall")
-[hall] = start("hall")
+[hall] = start_first("hall")
 assert send("ana", "ben", "First", "saved")
 time.sleep(2)
 if not CONTROL:
     stop(hall)
-    [hall] = start("hall")
+    [hall] = start_first("hall")
 time.sleep(int(os.environ.get("IDLE", 130)))
 problems = node_status(0)["problems"]
 assert send("ana", "ben", "Second", "saved")
 time.sleep(float(os.environ.get("LATER", 0.5)))
 kill(hall)
 shutil.rmtree("cove/nodes/hall/data")
-start("hall")
+start_first("hall")
 
 
 def shown():

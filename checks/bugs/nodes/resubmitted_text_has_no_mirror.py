@@ -4,11 +4,13 @@ When Isle's link comes up, Ben must be shown the text. In the control the faults
 
 import time
 
+from apart import at, open_at, site, start
 from apps import resident
-from leads_rig import at, await_routes, open_at, received, site, start, wipe
-from nodes import node_counts
+from family import received
+from nodes import await_routes, node_counts
 from regions import link, region
 from rig import CONTROL, finish, kill, stop, until
+from stores import wipe
 
 region(
     *[

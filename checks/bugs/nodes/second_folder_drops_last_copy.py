@@ -9,10 +9,11 @@ import time
 import isolated  # noqa: F401
 from apps import page, resident, send
 from folders import ETC, mount, move_data_from_key
+from listings import received
 from nodes import node_counts, start_node
 from regions import gateway, region
 from rig import CONTROL, finish, until
-from siblings_rig import received, rot_largest_record
+from stores import rot_largest_record
 
 region(gateway("quay", 0))
 ana, ben, cy, zoe = (resident(who, "quay") for who in ("ana", "ben", "cy", "zoe"))

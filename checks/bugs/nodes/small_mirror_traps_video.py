@@ -6,8 +6,9 @@ import os
 import shutil
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
 from regions import link, region
 from rig import CONTROL, finish, kill, until
 

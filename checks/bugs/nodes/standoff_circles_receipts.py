@@ -7,9 +7,9 @@ import os
 import time
 
 from apps import lines, page, resident, send
+from commands import press
 from nodes import node, node_counts
 from regions import gateway, link, region
-from reports_rig import press
 from rig import CONTROL, finish, stop, until
 
 NAMES, SMALL = ["ridge", "east", "west", "farm", "town"], {"storage_mib": 0.15}

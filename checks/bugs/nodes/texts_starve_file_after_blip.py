@@ -6,10 +6,11 @@ import threading
 import time
 
 from apps import app, lines, resident
+from commands import OpenApp
+from long_cable import Line
 from nodes import node, node_counts
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, until
-from stress_rig import Line, OpenApp
 
 TEXTS_PER_S, WRITERS, WAIT_S = int(os.environ.get("TEXTS_PER_S", 40)), 8, int(os.environ.get("WAIT_S", 120))
 region(

@@ -5,8 +5,8 @@ It must be saved and shown, 15 s and 90 s after the kill. (CONTROL: Hall stays u
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, report, site, start_all
 from regions import link, region
 from rig import CONTROL, finish, kill
 

@@ -5,8 +5,8 @@ Ben, whose app is open there. Right: it is delivered, at the latest once the cop
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, report, site, start_all
 from regions import link, region
 from rig import CONTROL, finish
 

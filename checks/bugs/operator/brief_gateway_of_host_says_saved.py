@@ -4,7 +4,8 @@ has Bay's new one. Her laptop joins College's Wi-Fi. Right: her text to Ben is n
 import shutil
 
 from apps import resident, send
-from counties_rig import Wifi, operator, run, start, status, take_plan, treat, treaty
+from commands import status
+from counties import Wifi, operator, run, start, take_plan, treat, treaty
 from regions import gateway, link, region
 from rig import CONTROL, finish, harbor
 

@@ -60,6 +60,20 @@ def spent_from(start):
     return sum(0.04 + len(data) * 8 / 3000 for at, data in sent if start <= at < start + 60)
 
 
+def reload(old, new):
+    """True if the modem was busy as the name changed."""
+    serial = rename(old, new)
+    for child in children.values():
+        child.send_signal(signal.SIGHUP)
+    # After a reload a new name waits for five minutes.
+    time.sleep(0 if CONTROL else 240)
+    keep_busy()
+    assert until(lambda: time.sleep(1) or node_status(0)["plan_serial"] == serial, 180)
+    is_busy = CONTROL or spent_from(time.monotonic() - 60) > 2
+    time.sleep(45)
+    return is_busy
+
+
 air = Watched(BASE + 12)
 air.frames = Timed()
 threading.Thread(
@@ -89,14 +103,8 @@ keep_busy()
 time.sleep(12)
 rename('"sound"', '"bay"'), restart()
 time.sleep(25)
-serial = rename('"bay"', '"sound"')
-for child in children.values():
-    child.send_signal(signal.SIGHUP)
-# After a reload a new name waits for five minutes.
-time.sleep(0 if CONTROL else 240)
-keep_busy()
-assert until(lambda: time.sleep(1) or node_status(0)["plan_serial"] == serial, 180)
-assert CONTROL or spent_from(time.monotonic() - 60) > 2, "the modem is busy as the name changes"
-time.sleep(45)
+# A modem with a backlog sends a burst every 63 s, so the minute before a change can fall between two. The next can't too.
+is_busy = reload('"bay"', '"sound"') or reload('"sound"', '"bay"')
+assert is_busy, "the modem is busy as the name changes"
 most = max(spent_from(at) for _, _, at in list(air.frames))
 finish(most <= 6, "at most 6 s in a minute", f"{most:.1f} s")

@@ -6,7 +6,8 @@ import threading
 import time
 
 from apps import app, friends, lines, send
-from counties_rig import Reach, Wifi, run, start, texts
+from counties import Reach, Wifi, run, start
+from listings import texts
 from nodes import node_counts, node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until

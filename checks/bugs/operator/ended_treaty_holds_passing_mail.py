@@ -5,7 +5,8 @@ Cai in Moor an emergency and a text. Right: both go by way of Dale, as they do a
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, operator, run, start, texts, treat
+from counties import Reach, Wifi, operator, run, start, treat
+from listings import texts
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, until
 

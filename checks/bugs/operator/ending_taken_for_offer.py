@@ -2,7 +2,7 @@
 gives that plan to `treaty`. Right: that ends it in Bay too, so Bay's apps refuse Moor's cards. (CONTROL: Bay had run `treaty` a second time.)"""
 
 from apps import app, resident
-from counties_rig import operator, treat
+from counties import operator, treat
 from regions import gateway, region
 from rig import CONTROL, finish
 

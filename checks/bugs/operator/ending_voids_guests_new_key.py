@@ -2,7 +2,7 @@
 Right: the renewed treaty trusts Quay's new key, which nobody has revoked, and mail crosses. (CONTROL: Hill had left the revoking to Bay.)"""
 
 from apps import resident, send
-from counties_rig import Wifi, operator, run, start, treat, treaty
+from counties import Wifi, operator, run, start, treat, treaty
 from regions import gateway, region
 from rig import CONTROL, finish, harbor
 

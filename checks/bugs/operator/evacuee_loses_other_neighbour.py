@@ -5,7 +5,9 @@ Right: he gets both, as she writes there as at home, or her commands say that no
 import time
 
 from apps import app, lines, resident, send
-from counties_rig import Wifi, run, start, status, texts, treat, treaty
+from commands import status
+from counties import Wifi, run, start, treat, treaty
+from listings import texts
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

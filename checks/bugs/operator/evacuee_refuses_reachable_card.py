@@ -3,7 +3,7 @@ of Moor gives her his card. Right: she can add it, as his text and her answer do
 there. (CONTROL: her app has Bay's latest plan.)"""
 
 from apps import app, lines, resident, send
-from counties_rig import Wifi, operator, run, start, take_plan, treat
+from counties import Wifi, operator, run, start, take_plan, treat
 from regions import gateway, region
 from rig import CONTROL, finish
 

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from apps import app, resident, send
-from counties_rig import HIDDEN, Wifi, run, start, treaty
+from counties import HIDDEN, Wifi, run, start, treaty
 from nodes import node_counts, node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish

@@ -5,7 +5,8 @@ Right: they find her, though her whole county is gone. (CONTROL: there is no fer
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, operator, run, start, texts, treat, treaty
+from counties import Reach, Wifi, operator, run, start, treat, treaty
+from listings import texts
 from nodes import node_status
 from regions import gateway, region
 from rig import BASE, CONTROL, finish, kill, until

@@ -5,8 +5,9 @@ Right: the photo crosses the idle Wi-Fi within seconds. (CONTROL: there is no vi
 import os
 import time
 
+from apart import at, counts, open_at, report, site, start_all
 from apps import resident
-from core_rig import at, counts, open_at, received, report, site, start_all
+from listings import received
 from regions import link, region
 from rig import CONTROL, finish, until
 

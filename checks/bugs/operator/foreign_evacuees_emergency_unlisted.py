@@ -4,8 +4,8 @@ Right: some node lists it as stuck within 90 s. (CONTROL: Eva is a resident of B
 import time
 
 from apps import resident, send
-from counties_rig import Reach, Wifi, run, start, treaty
-from operator_rig import problems
+from counties import Reach, Wifi, run, start, treaty
+from islands import problems
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, harbor, until
 

@@ -7,7 +7,7 @@ import shutil
 import time
 
 from apps import lines, resident, send
-from counties_rig import Wifi, operator, run, start, treat
+from counties import Wifi, operator, run, start, treat
 from nodes import node_status
 from radios import Air
 from regions import channel, gateway, modem, region

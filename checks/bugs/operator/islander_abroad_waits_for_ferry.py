@@ -6,7 +6,8 @@ import os
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, run, start, texts, treaty
+from counties import Reach, Wifi, run, start, treaty
+from listings import texts
 from nodes import node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until

@@ -6,7 +6,8 @@ Dale a text and an emergency. Right: they arrive, or some command has said who e
 import time
 
 from apps import app, resident, send
-from counties_rig import Wifi, run, start, texts, treat
+from counties import Wifi, run, start, treat
+from listings import texts
 from regions import gateway, region
 from rig import CONTROL, finish, until
 

@@ -4,7 +4,7 @@ Right: it first collects the waiting mail, or exits with 6. (CONTROL: that gatew
 import time
 
 from apps import app, resident, send
-from counties_rig import Wifi, run, start, treaty
+from counties import Wifi, run, start, treaty
 from regions import gateway, link, region
 from rig import CONTROL, finish
 

@@ -21,6 +21,8 @@ sign(), publish("stranger"), time.sleep(20)
 
 os.mkdir("new"), shutil.copy("pi/nodes/quay/data/spare/region.plan", "new")
 said = harbor("region", "replace-key", "new", "--spare", "spare.key", *["--overrule"] * CONTROL)
+assert 'it leaves out the key of the desk "stranger"' in said.stderr and "--keep NAME" in said.stderr
+assert CONTROL or "`harbor region recover` with --destroyed" in said.stderr
 app("ola", "--region", "new/region.plan", "publish"), time.sleep(20)
 app("ola", "call", "--until", "saved", "--timeout-s", 10, "We are on the roof", must=False)
 read = app("stranger", "calls", must=False).stdout

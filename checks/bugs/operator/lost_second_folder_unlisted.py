@@ -9,8 +9,8 @@ import subprocess
 
 import isolated  # noqa: F401
 from apps import friends, send
+from islands import problems
 from nodes import node_status
-from operator_rig import problems
 from regions import gateway, region
 from rig import CONTROL, TMP, finish, harbor, spawn, stop, until
 

@@ -5,7 +5,7 @@ from Quay, as an old copy brings nobody back. (CONTROL: the region file is the l
 import shutil
 
 from apps import app, resident, send
-from counties_rig import Wifi, operator, run, start, treat, treaty
+from counties import Wifi, operator, run, start, treat, treaty
 from nodes import node_status
 from regions import gateway, region
 from rig import CONTROL, finish, harbor, until

@@ -6,7 +6,7 @@ import os
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, operator, run, start, treat
+from counties import Reach, Wifi, operator, run, start, treat
 from nodes import node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish

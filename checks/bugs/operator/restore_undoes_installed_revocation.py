@@ -7,9 +7,9 @@ import subprocess
 import time
 
 from apps import app, friends, publish, resident, send, take_plan
+from listings import talk
 from nodes import node_status, start_node
 from office import in_force
-from operator_rig import talk
 from regions import gateway, region, sign
 from rig import CONTROL, finish, harbor, stop, until
 

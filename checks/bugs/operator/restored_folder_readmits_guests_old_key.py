@@ -4,7 +4,7 @@ plans.md says. She then runs `treaty` on the copy of Bay's plan that the backup 
 import shutil
 
 from apps import app, resident, send
-from counties_rig import Wifi, operator, run, start, treat, treaty
+from counties import Wifi, operator, run, start, treat, treaty
 from nodes import node_status
 from regions import gateway, region
 from rig import CONTROL, finish, until

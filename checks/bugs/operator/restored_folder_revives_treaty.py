@@ -6,7 +6,7 @@ import shutil
 import time
 
 from apps import app, resident, send
-from counties_rig import Wifi, operator, run, start, treat, treaty
+from counties import Wifi, operator, run, start, treat, treaty
 from regions import gateway, region
 from rig import CONTROL, finish
 

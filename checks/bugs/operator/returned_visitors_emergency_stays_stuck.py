@@ -5,7 +5,7 @@ import os
 import time
 
 from apps import lines, resident, send
-from counties_rig import Reach, Wifi, run, start, treaty
+from counties import Reach, Wifi, run, start, treaty
 from nodes import node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until

@@ -6,9 +6,11 @@ import os
 import shutil
 import time
 
+from apart import open_ports, site, stay_at
 from apps import app, lines, resident
+from islands import islands, start
+from listings import talk
 from nodes import node_counts
-from operator_rig import islands, open_ports, site, start, stay_at, talk
 from rig import CONTROL, finish, harbor, until
 
 NAMES = ["town", "isle"]

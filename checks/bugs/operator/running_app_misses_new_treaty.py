@@ -5,7 +5,8 @@ import shutil
 import time
 
 from apps import app, lines, resident, send
-from counties_rig import Wifi, run, start, status, treaty
+from commands import status
+from counties import Wifi, run, start, treaty
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 

@@ -1,24 +1,24 @@
-"""A scenario that `--validate` passes ends `harbor sim` with an error and no summary, at a desk's 17th alert in a day.
+"""A scenario that `--validate` passes ends `harbor sim` with an error and no summary, at a desk's first alert past its limit.
 
-A desk sends a bulletin every hour, and each of a scenario's alerts lasts 24 hours. Either `--validate` should name the
+A desk sends a bulletin every five minutes, and each of a scenario's alerts lasts 24 hours. Either `--validate` should name the
 line, or the run should go on and leave a record that `harbor check` can read.
 
-The control has 16 bulletins.
+The control has 256 bulletins.
 """
 
 import os
 
-from buyer_rig import link, node, scenario, step
 from rig import CONTROL, finish, harbor
+from scenarios import link, node, scenario, step
 
-hours = range(16 if CONTROL else 17)
+turns = range(256 if CONTROL else 257)
 scenario(
     "story",
     node("A", 0) + node("B", 5) + link("A", "B", "wifi", 10**7),
     {"ana": "A", "desk": "B"},
     [
-        *(step(5 + 3600 * hour, "alert", id=hour, from_="desk", text=f"Bulletin {hour}") for hour in hours),
-        step(64800, "end"),
+        *(step(5 + 300 * turn, "alert", id=turn, from_="desk", text=f"Bulletin {turn}") for turn in turns),
+        step(80000, "end"),
     ],
     desks=["desk"],
 )

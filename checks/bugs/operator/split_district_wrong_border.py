@@ -5,7 +5,8 @@ Right: both arrive. (CONTROL: only Cape has a border link.)"""
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, run, start, texts, treaty
+from counties import Reach, Wifi, run, start, treaty
+from listings import texts
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, until
 

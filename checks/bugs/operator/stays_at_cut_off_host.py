@@ -5,7 +5,9 @@ then cut. She sends Ben in Bay an emergency. Right: her app changes back to Cape
 import time
 
 from apps import app, resident, send
-from counties_rig import Reach, Wifi, run, start, status, texts, treaty
+from commands import status
+from counties import Reach, Wifi, run, start, treaty
+from listings import texts
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, stop, until
 

@@ -9,8 +9,8 @@ The control has no call or alert after the stop.
 
 import json
 
-from buyer_rig import channel, link, node, scenario, step
 from rig import CONTROL, finish, harbor
+from scenarios import channel, link, node, scenario, step
 
 later = [
     step(100, "call", id=3, from_="amy", text="help"),

@@ -9,8 +9,8 @@ The control has a text wait for the same link, and each verdict is then `unfinis
 
 import json
 
-from buyer_rig import link, node, scenario, step
 from rig import CONTROL, finish, harbor
+from scenarios import link, node, scenario, step
 
 REGION = (
     node("A", 0)

@@ -2,7 +2,7 @@
 to Bay. Right: Bay takes him in, as a treaty takes one command each. (CONTROL: Bay's operator runs the command once more.)"""
 
 from apps import lines, resident
-from counties_rig import Wifi, start, treat
+from counties import Wifi, start, treat
 from regions import gateway, region
 from rig import CONTROL, finish
 

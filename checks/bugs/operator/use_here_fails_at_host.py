@@ -5,7 +5,9 @@ latest after a restart. (CONTROL: all this happens at home.)"""
 import subprocess
 
 from apps import app, resident, send
-from counties_rig import Wifi, run, start, status, texts, treaty
+from commands import status
+from counties import Wifi, run, start, treaty
+from listings import texts
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 

@@ -5,7 +5,7 @@ should still fail. In the control it is the node Farm that is revoked."""
 import time
 
 from apps import publish, resident
-from operator_rig import start
+from islands import start
 from regions import gateway, link, region, sign
 from rig import CONTROL, finish, harbor, kill, until
 

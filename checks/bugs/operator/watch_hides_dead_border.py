@@ -5,7 +5,7 @@ import re
 import time
 
 from apps import resident, send
-from counties_rig import HIDDEN, Wifi, operator, run, start, treat
+from counties import HIDDEN, Wifi, operator, run, start, treat
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, harbor, kill, until

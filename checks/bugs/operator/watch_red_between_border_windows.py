@@ -3,7 +3,7 @@ Right: between windows the watch raises no alarm, as for such a link inside a co
 
 import time
 
-from counties_rig import HIDDEN, Reach, operator, start, treat
+from counties import HIDDEN, Reach, operator, start, treat
 from nodes import node_status
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, harbor, until

@@ -6,7 +6,7 @@ import os
 import time
 
 from apps import app, friends
-from operator_rig import islands, start
+from islands import islands, start
 from regions import gateway, link
 from rig import CONTROL, finish
 

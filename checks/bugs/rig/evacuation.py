@@ -3,7 +3,8 @@
 import time
 
 from apps import app, lines, resident
-from counties_rig import Wifi, appoint, run, start, status, take_plan, treaty
+from commands import status
+from counties import Wifi, appoint, run, start, take_plan, treaty
 from regions import gateway, region
 from rig import CONTROL, until
 

@@ -6,8 +6,7 @@ import os
 import time
 
 from apps import friends, lines, resident, send
-from calls_rig import start
-from nodes import node_counts, node_status
+from nodes import node_counts, node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -21,7 +20,7 @@ region(
 )
 friends("hall", "hill")
 relatives = [resident("aunt-at-" + name, name) for name in NAMES[2:]]
-start(*NAMES[:2])
+start_first(*NAMES[:2])
 time.sleep(5)
 for card in relatives:
     assert send("ana", card, "The water is in the house", "saved", 20, "--emergency")

@@ -4,10 +4,10 @@ Right: the modem is reset within five minutes. (CONTROL: the emergency goes the 
 import os
 import time
 
+from apart import keep_apart
 from apps import friends, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -25,7 +25,7 @@ air, tnc = OneEarShut(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
 region(gateway("hall", 0), tnc, gateway("isle", 1), tnc, channel("hall", "isle"))
 friends("hall", "isle")
 keep_apart(hall=["ana"], isle=["ben"])
-start("hall"), until(lambda: air.modems, 20), start("isle")
+start_first("hall"), until(lambda: air.modems, 20), start_first("isle")
 attach("ana", 0), attach("ben", 1)
 assert send("ana", "ben", "Hello", "delivered", 60)
 time.sleep(10)

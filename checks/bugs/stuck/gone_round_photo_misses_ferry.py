@@ -6,7 +6,7 @@ import os
 import time
 
 from apps import app, lines, resident
-from counties_rig import Reach, Wifi, operator, run, start, treat, treaty
+from counties import Reach, Wifi, operator, run, start, treat, treaty
 from nodes import node_counts
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, kill, until

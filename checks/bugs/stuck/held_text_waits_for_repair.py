@@ -48,7 +48,7 @@ time.sleep(8)
 if not CONTROL:
     page("ana", 3, env=right)
 finish(
-    until(lambda: "(The road is open)" in seen(), 60),
-    "Ana has the text that was written after the block, folded for its date",
+    until(lambda: "The road is open" in seen(), 60),
+    "Ana has the text that was written after the block, not folded, as its counted age overrules its date",
     f"she has {seen()}",
 )

@@ -11,10 +11,10 @@ import subprocess
 import time
 import tty
 
+from apart import keep_apart
 from apps import friends, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish
@@ -65,7 +65,7 @@ region(
 friends("hall", "hill")
 keep_apart(hall=["ana"], hill=["ben"])
 plug("ridge"), plug("bay")
-start("hall", "hill", "mast")
+start_first("hall", "hill", "mast")
 attach("ana", 0), attach("ben", 1)
 assert send("ana", "ben", "All well", "delivered", 60)
 order, brownouts = ["bay", "ridge"], 0

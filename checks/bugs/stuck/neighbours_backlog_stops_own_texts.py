@@ -7,11 +7,12 @@ import os
 import time
 
 from apps import resident, send
-from counties_rig import Wifi, start, texts, treaty
+from commands import OpenApp
+from counties import Wifi, start, treaty
+from listings import texts
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, harbor, until
-from stress_rig import OpenApp
 
 Air(BASE + 18)
 radio = modem(tcp=f"127.0.0.1:{BASE + 18}")

@@ -7,11 +7,12 @@ import os
 import time
 
 from apps import app, resident, send
-from counties_rig import Wifi, operator, start, texts, treaty
+from commands import OpenApp
+from counties import Wifi, operator, start, treaty
+from listings import texts
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, harbor, stop, until
-from stress_rig import OpenApp
 
 Air(BASE + 18)
 radio = modem(tcp=f"127.0.0.1:{BASE + 18}")

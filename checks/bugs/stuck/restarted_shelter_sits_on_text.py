@@ -5,7 +5,8 @@ Right: she has both within 75 s. (CONTROL: Depot doesn't restart.)"""
 import time
 
 from apps import resident, send
-from counties_rig import Reach, Wifi, run, start, texts, treaty
+from counties import Reach, Wifi, run, start, treaty
+from listings import texts
 from nodes import node_status, start_node
 from regions import gateway, link, region
 from rig import BASE, CONTROL, finish, stop, until

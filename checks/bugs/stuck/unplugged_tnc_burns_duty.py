@@ -7,10 +7,10 @@ import socket
 import threading
 import time
 
+from apart import keep_apart
 from apps import friends, lines, send
-from calls_rig import keep_apart, start
 from desks import attach
-from nodes import node_status
+from nodes import node_status, start_first
 from radios import Air
 from regions import channel, gateway, modem, region
 from rig import BASE, CONTROL, finish, until
@@ -41,7 +41,7 @@ region(
 )
 friends("hall", "hill")
 keep_apart(hall=["ana"], hill=["ben"])
-start("hall", "hill")
+start_first("hall", "hill")
 attach("ana", 0), attach("ben", 1)
 assert send("ana", "ben", "All well", "delivered", 60)
 

@@ -7,8 +7,9 @@ import os
 import shutil
 import time
 
+from apart import at, counts, open_at, site, start
 from apps import lines, resident
-from core_rig import at, counts, open_at, received, site, start
+from listings import received
 from radios import Air
 from regions import channel, modem, region
 from rig import BASE, CONTROL, finish, kill, stop, until

@@ -1,11 +1,16 @@
 //! `harbor app`: the resident's page, and the same app for scripts.
 
 mod alert;
+mod bell;
 mod calls;
 mod family;
 mod group;
 mod mail;
+mod map;
+mod notice;
+mod postcard;
 mod publish;
+mod register;
 mod send;
 
 use std::fs::File;
@@ -112,17 +117,24 @@ enum Script {
         #[command(subcommand)]
         action: Option<family::Action>,
     },
+    /// Post that you are safe under your phone number, or find someone by theirs. Alone, print your records and look-ups
+    Register(register::Args),
+    /// Write to an email address or a phone number, through a post office that can read it. `list` with that address prints the answers
+    Postcard(postcard::Args),
     /// Make, change or leave a group, and print it. `send --to` and `list` take its name
     #[command(subcommand)]
     Group(group::Args),
     /// List, issue or cancel public alerts
     #[command(subcommand)]
     Alert(alert::Args),
+    /// List, post or take down notices of water, food, fuel, shelter and closed roads
+    #[command(subcommand)]
+    Notice(notice::Args),
     /// Spread the plan of --region to the whole network, through the gateway in reach
     Publish,
     /// Call for help, and print the call once a desk shows it
     Call(calls::CallArgs),
-    /// At a desk, print the open calls as lines of JSON, the oldest first
+    /// At a desk, print the open calls as lines of JSON, by rank and then the oldest first
     Calls {
         /// And the closed ones
         #[arg(long)]
@@ -130,6 +142,18 @@ enum Script {
     },
     /// At a desk, take calls, close them, or put them back
     Mark(calls::MarkArgs),
+    /// At a desk, change where calls stand in the queue
+    Rank(calls::RankArgs),
+    /// At a desk, add a note to a call, for dispatchers only
+    Note(calls::NoteArgs),
+    /// At a desk, give a call to a crew
+    Crew(calls::CrewArgs),
+    /// In a crew, answer a job
+    Job(calls::JobArgs),
+    /// At a desk, print every event of each caller's calls, as lines of JSON
+    CallLog,
+    /// At a desk, keep a copy of the county's road map, and draw the plot on it
+    Map(map::Args),
     /// Print the conversations, or the messages of one, as lines of JSON
     List { contact: Option<String> },
     /// Print each message as it comes or changes state, as lines of JSON
@@ -138,6 +162,14 @@ enum Script {
     Save { message: i64, out: PathBuf },
     /// Print who you are and what the network can do, as JSON; exit with 6 if no gateway is in reach
     Status,
+    /// Have gateways ring by ntfy's protocol for alerts, a desk's answers and new mail, and print what to subscribe to
+    Bell {
+        #[arg(long, default_value = "en", value_parser = ["en", "es", "ht", "zh"])]
+        language: String,
+        /// Make the topic useless for mail. The next one is new
+        #[arg(long, conflicts_with = "language")]
+        off: bool,
+    },
     /// Take your identity back from another device that has it
     UseHere,
     /// Stop sending the message with this id
@@ -172,7 +204,7 @@ impl Script {
 
     fn prints_calls(&self) -> bool {
         match self {
-            Self::Calls { .. } | Self::List { contact: None } => true,
+            Self::Calls { .. } | Self::CallLog | Self::List { contact: None } => true,
             Self::Follow(args) => args.contact.is_none(),
             _ => false,
         }
@@ -212,6 +244,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let outcome =
         region.set(&mut session).and_then(|()| look(&mut session)).and_then(|()| match args.script {
+            Some(Script::Map(args)) => map::run(&mut session, &folder, args).map(|()| Exit::Done),
             Some(script) if args.visit => {
                 visit(&mut session).and_then(|()| run_script(&mut session, script, region))
             }
@@ -331,12 +364,22 @@ fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyho
         Script::Send(args) => return send::run(session, args),
         Script::CheckIn(args) => return family::check_in(session, args),
         Script::Family { action } => return family::run(session, action),
+        Script::Register(args) => return register::run(session, args),
+        Script::Postcard(args) => return postcard::run(session, args),
         Script::Group(args) => return group::run(session, args),
         Script::Alert(args) => return alert::run(session, args),
+        Script::Notice(args) => return notice::run(session, args),
         Script::Publish => return publish::run(session, region.path),
         Script::Call(args) => return calls::call(session, args),
         Script::Calls { all } => return calls::list(session, all),
         Script::Mark(args) => return calls::mark(session, args),
+        Script::Rank(args) => return calls::rank(session, args),
+        Script::Note(args) => return calls::note(session, args),
+        Script::Crew(args) => return calls::crew(session, args),
+        Script::Job(args) => return calls::job(session, args),
+        Script::Map(_) => unreachable!("it is run with its folder"),
+        Script::Bell { language, off } => return bell::run(session, language, off),
+        Script::CallLog => return calls::log(session),
         Script::Follow(args) => return mail::follow(session, args),
         Script::Status => return mail::status(session),
         Script::List { contact } => return mail::list(session, contact),
@@ -389,7 +432,11 @@ fn print<T: serde::Serialize>(values: impl IntoIterator<Item = T>) -> anyhow::Re
     // JSON escapes the C0 controls. The C1 controls can steer a terminal too.
     let escape = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
     for value in values {
-        let line: String = serde_json::to_string(&value)?.chars().map(escape).collect();
+        let mut line = serde_json::to_string(&value)?;
+        // Escaping makes a string of each character.
+        if line.contains(char::is_control) {
+            line = line.chars().map(escape).collect();
+        }
         if !say!("{line}")? {
             return Ok(false);
         }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use clap::value_parser;
 use harbor_bench::apps::Crowd;
-use harbor_bench::{Load, apps, hold, idle, relay};
+use harbor_bench::shelter::Shelter;
+use harbor_bench::{Load, apps, hold, idle, relay, shelter};
 use indicatif::BinaryBytes;
 
 use crate::output::say;
@@ -14,7 +15,7 @@ use crate::output::say;
 /// Hours of work for any node, and the sink's tally still fits in 1 GB.
 const MOST_BUNDLES: u64 = 1_000_000_000;
 /// A node takes no more connections than this.
-const MOST_APPS: i64 = 4096;
+const MOST_APPS: i64 = 8192;
 /// The waits of this many messages from each app still fit in 1 GB.
 const MOST_ROUNDS: i64 = 5000;
 
@@ -25,6 +26,9 @@ pub struct Args {
     /// A folder on the disk to measure. The node's files go in a temporary folder inside it
     #[arg(long, global = true, default_value = ".")]
     dir: PathBuf,
+    /// Run the nodes with this program, such as a script that slows this one down [default: this one]
+    #[arg(long, global = true)]
+    program: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -35,6 +39,18 @@ enum Benchmark {
     Hold(LoadArgs),
     /// One gateway with a crowd of apps, each on its own connection, and a slow disk
     Apps(CrowdArgs),
+    /// One gateway with a mirror, which a crowd of apps floods with texts, and which is then killed and serves them all again
+    Shelter {
+        /// How many apps connect
+        #[arg(long, default_value_t = 5000, value_parser = value_parser!(u32).range(1..=MOST_APPS))]
+        apps: u32,
+        /// How many texts each app leaves at the gateway
+        #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=MOST_ROUNDS))]
+        texts: u32,
+        /// Make each sync of the disk take at least this long. With 0, the disk is measured as it is
+        #[arg(long, value_name = "MS", default_value_t = 20)]
+        sync_ms: u16,
+    },
     /// One gateway with two links and an app, and nothing to do
     Idle {
         /// How long to watch it
@@ -82,7 +98,7 @@ impl From<LoadArgs> for Load {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (program, dir) = (&std::env::current_exe()?, &args.dir);
+    let (program, dir) = (&args.program.map_or_else(std::env::current_exe, Ok)?, &args.dir);
     match args.benchmark {
         Benchmark::Relay(load) => run_relay(program, dir, load.into()),
         Benchmark::Hold(load) => run_hold(program, dir, load.into()),
@@ -91,6 +107,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             dir,
             Crowd { apps, rounds, messages_per_s: rate, least_sync_ms: sync_ms, has_channels: channels },
         ),
+        Benchmark::Shelter { apps, texts, sync_ms } => {
+            run_shelter(program, dir, Shelter { apps, texts, least_sync_ms: sync_ms })
+        }
         Benchmark::Idle { seconds } => run_idle(program, dir, Duration::from_secs(seconds.into())),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -140,6 +159,44 @@ fn run_apps(program: &Path, dir: &Path, crowd: Crowd) -> anyhow::Result<()> {
     let [p50, p99, p100] = [50, 99, 100].map(|percent| outcome.accept_wait(percent).as_secs_f64());
     say!("The wait for acceptance was {p50:.3} s (median), {p99:.3} s (p99), {p100:.3} s (most)")?;
     say!("{:.0} messages/s", messages / outcome.accepting.as_secs_f64())?;
+    Ok(())
+}
+
+fn run_shelter(program: &Path, dir: &Path, shelter: Shelter) -> anyhow::Result<()> {
+    say!("{} apps leave {} texts each at a gateway, which is then killed", shelter.apps, shelter.texts)?;
+    let [flood, restart] = shelter::run(program, dir, shelter)?;
+    let texts = f64::from(shelter.apps) * f64::from(shelter.texts);
+    say!(
+        "The flood took {:.1?}, at {:.0} texts a second",
+        flood.serving,
+        texts / flood.serving.as_secs_f64()
+    )?;
+    say!(
+        "{} of its messages were first saved on one machine, and {} links were lost",
+        flood.thin,
+        flood.lost_links
+    )?;
+    say_calls_and_usage(&flood)?;
+    say!(
+        "After the restart all had attached in {:.2?}, and {} links were lost",
+        restart.attaching,
+        restart.lost_links
+    )?;
+    say_calls_and_usage(&restart)?;
+    say!(
+        "{:.2} s until every app had heard that its texts are on two machines",
+        restart.serving.as_secs_f64()
+    )?;
+    Ok(())
+}
+
+fn say_calls_and_usage(phase: &shelter::Phase) -> anyhow::Result<()> {
+    let [p50, p99] = [50, 99].map(|percent| phase.call(percent).as_secs_f64());
+    say!("{} emergencies were saved in {p50:.3} s (median), {p99:.3} s (p99)", phase.calls.len())?;
+    if let Some(usage) = phase.usage {
+        let memory = BinaryBytes(usage.peak_rss_bytes);
+        say!("The gateway used {:.1} s of CPU, and at most {memory} of memory", usage.cpu_s)?;
+    }
     Ok(())
 }
 

@@ -20,6 +20,9 @@ pub struct Args {
     /// The scenario fills a store, so refusals for quota are right
     #[arg(long)]
     full_stores: bool,
+    /// Pass even if an emergency or a call waited for over a minute with a way open
+    #[arg(long)]
+    allow_stalls: bool,
     /// Print one JSON object in place of the tables
     #[arg(long)]
     json: bool,
@@ -29,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = Options {
         full_stores: args.full_stores,
         calls_may_wait: true,
+        fails_stalls: !args.allow_stalls,
         limits: args.max,
         ..Options::default()
     };

@@ -2,7 +2,9 @@
 
 mod call;
 mod ending;
+mod examples;
 mod narrator;
+mod office;
 mod phones;
 mod residents;
 mod stay;
@@ -35,6 +37,9 @@ pub struct Args {
     /// Keep a calm village up until Ctrl-C, to chat in. Enter cuts the fiber, and repairs it
     #[arg(long)]
     stay: bool,
+    /// Leave out the made-up calls, notices and road map
+    #[arg(long, requires = "stay")]
+    bare: bool,
     /// Let phones join at this address of this machine, by a QR code
     #[arg(long, value_name = "IP", requires = "stay")]
     listen: Option<IpAddr>,
@@ -50,8 +55,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let story = Story::Village.generate(args.seed);
     let [west, middle, _] = Residents::homes(&story.region);
     let mut scenario = if args.stay { stay::calm(story)? } else { call::add(&story, west, middle)? };
-    let mut residents = Residents::settle(&mut scenario, args.seed, &out)?;
+    let has_examples = args.stay && !args.bare;
+    if has_examples {
+        scenario.region.origin = Some(examples::ORIGIN);
+    }
+    let mut residents = Residents::settle(&mut scenario, args.seed, &out, args.stay)?;
     scenario.save(&out.join("scenario"))?;
+    if has_examples {
+        residents.add_examples(&out)?;
+    }
 
     let program = std::env::current_exe()?;
     let mut run = Run::new(Options {
@@ -61,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         settling: SETTLING,
         spread: None,
         revives: true,
+        paths: None,
     });
     run.apps_host = args.listen;
     let map = LiveMap::serve(&scenario.region, 0, args.stay.then(|| run.controls()))?;

@@ -24,13 +24,16 @@ pub struct Args {
     jobs: Option<NonZeroUsize>,
     /// Add only these to the plain faults: clocks (devices' clocks are wrong), restores (apps aren't told of them),
     /// callers (who leave), disks (that hang), pockets (phones come and go), crowds (at a shelter), check-ins, groups,
-    /// takers (dispatchers take calls), borders (several counties). Those two are not in the default, as each takes
+    /// the checks accounts and second-disks, takers (dispatchers take calls), borders (several counties). Those two are not in the default, as each takes
     /// other cases out of a trial. Nor is slow-links (with hundreds of residents), which takes long, nor splits
-    /// (a county in two parts), travellers (who call from abroad) or waits (checks that mail takes open links).
-    /// Nor are full-stores, large-files, quotas (which plans change), or the checks accounts and second-disks.
+    /// (a county in two parts), travellers (who call from abroad), waits (checks that mail takes open links) or stalls (checks that no emergency waits for a minute with a way open).
+    /// Nor are full-stores, large-files, quotas (which plans change), text-stalls (as stalls, for texts and two hours) or sides (side turns, fades and jammers).
     /// With no list, add none
-    #[arg(long, value_name = "KINDS", value_delimiter = ',', num_args = 0.., default_value = "clocks,restores,callers,disks,pockets,crowds,check-ins,groups")]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', num_args = 0.., default_value = "clocks,restores,callers,disks,pockets,crowds,check-ins,groups,accounts,second-disks")]
     with: Vec<Harsh>,
+    /// Print a line for each seed that passes too, with a hash of its history
+    #[arg(long)]
+    hashes: bool,
     /// Play only the first seed, and write its scenario into this folder
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
@@ -64,9 +67,11 @@ fn play_many(args: &Args) -> anyhow::Result<bool> {
         jobs,
         |seed, verdict| {
             bar.inc(1);
-            if let Err(failure) = verdict {
-                bar.suspend(|| say!("seed {seed} ({}): {failure}", Trial::draw(seed).modem.word()).ok());
-            }
+            bar.suspend(|| match verdict {
+                Ok(pass) if args.hashes => _ = say!("seed {seed} passed, with history {}", pass.history),
+                Ok(_) => {}
+                Err(failure) => _ = say!("seed {seed} ({}): {failure}", Trial::draw(seed).modem.word()),
+            });
         },
     );
     bar.finish_and_clear();
@@ -97,7 +102,11 @@ fn play_one(script: &Script, folder: &Path) -> anyhow::Result<bool> {
         verdict,
     ) = (&script.settings, script.play());
     match &verdict {
-        Ok(pass) => say!("seed {seed} passed, and had settled by {} s", pass.settled.as_secs())?,
+        Ok(pass) => say!(
+            "seed {seed} passed, and had settled by {} s, with history {}",
+            pass.settled.as_secs(),
+            pass.history
+        )?,
         Err(failure) => say!("seed {seed}: {failure}")?,
     };
     let place = folder.display();

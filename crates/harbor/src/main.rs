@@ -8,13 +8,16 @@ mod check;
 mod demo;
 mod faults;
 mod files;
+mod launch;
 mod modem_args;
 mod node;
 mod output;
 mod pi;
 mod plan;
+mod post;
 mod radio;
 mod region;
+mod release;
 mod report;
 mod run;
 mod scenario;
@@ -23,6 +26,7 @@ mod site;
 mod spool;
 mod status;
 mod stick;
+mod terminal;
 mod watch;
 
 use std::process::ExitCode;
@@ -41,6 +45,13 @@ enum Command {
     App(app::Args),
     /// Run one relay, gateway or radio node
     Node(node::Args),
+    /// Run a post office, which carries residents' postcards to and from email and SMS
+    Post(post::Args),
+    /// Run a node from the newest signed release that has passed its trial
+    Launch(launch::Args),
+    /// Sign a new program, give it to the network, and switch the region to it
+    #[command(subcommand)]
+    Release(release::Args),
     /// Show a running node's links, queues and store
     Status(status::Args),
     /// Show the whole network's health, as any one gateway knows it
@@ -51,6 +62,8 @@ enum Command {
     Import(stick::ImportArgs),
     /// Import, validate, key and sign a region, and write its nodes' configurations
     Region(region::Args),
+    /// As a deputy, link a node to the network through a new satellite terminal
+    Terminal(terminal::Args),
     /// Try modems, before any region uses them
     #[command(subcommand)]
     Radio(radio::Args),
@@ -92,7 +105,11 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(args) => demo::run(args),
         Command::App(args) => app::run(args),
         Command::Node(args) => node::run(args),
+        Command::Post(args) => post::run(args),
+        Command::Launch(args) => launch::run(args),
+        Command::Release(args) => release::run(args),
         Command::Status(args) => status::run(args),
+        Command::Terminal(args) => terminal::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Export(args) => stick::export(args),
         Command::Import(args) => stick::import(args),

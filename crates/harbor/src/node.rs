@@ -43,7 +43,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if let Some(parent) = args.supervisor {
+    harbor_daemon::keep_to_old_formats();
+    if let Some(parent) = args.supervisor.or(harbor_release::launcher::parent()) {
         #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
         anyhow::ensure!(std::os::unix::process::parent_id() == parent, "the supervisor has already gone");
@@ -94,12 +95,14 @@ fn live(args: &Args, reports: Option<&Spool>) -> anyhow::Result<End> {
         let restart = async {
             tokio::join!(replaced, tokio::time::sleep(SHORTEST_LIFE));
         };
-        tokio::select! {
-            never = daemon.run() => match never {},
-            never = watchdog::feed(&remote) => match never {},
-            () = restart => Ok(End::Restart),
-            outcome = attend(&remote, signals, reports) => outcome.map(|()| End::Stop),
-        }
+        let end = async {
+            tokio::select! {
+                never = watchdog::feed(&remote) => match never {},
+                () = restart => Ok(End::Restart),
+                outcome = attend(&remote, signals, reports) => outcome.map(|()| End::Stop),
+            }
+        };
+        daemon.run_until(end).await
     });
     // A sync holds the folder's lock, but one that is stuck on a dying disk must not keep the process alive.
     runtime.shutdown_timeout(if let Ok(End::Restart) = outcome { SYNC_PATIENCE } else { Duration::ZERO });

@@ -57,6 +57,9 @@ pub struct Args {
         conflicts_with = "budget"
     )]
     spares: u8,
+    /// For how many days after the mains fails the clouds stay, at sites that state a battery
+    #[arg(long, value_name = "DAYS", default_value_t = 5, value_parser = clap::value_parser!(u8).range(..=30))]
+    dark_days: u8,
     /// Lay out the radio channels anew, as is done for a draft that has one channel for all
     // It frees the search from the channels that the region has. That gain was not measured. It is off as a built region
     // would have to retune its modems. Turn it on before anything is built, or when additions can't mend the layout. See
@@ -128,6 +131,12 @@ struct MoneyArgs {
     /// A node's computer, for the list of parts
     #[arg(long, value_name = "SUM", default_value_t = Prices::GUESSED.node, value_parser = sum)]
     node_price: f64,
+    /// A watt-hour of battery
+    #[arg(long, value_name = "SUM", default_value_t = Prices::GUESSED.battery_wh, value_parser = sum)]
+    battery_wh_price: f64,
+    /// A watt of solar panel
+    #[arg(long, value_name = "SUM", default_value_t = Prices::GUESSED.panel_w, value_parser = sum)]
+    panel_w_price: f64,
 }
 
 fn sum(text: &str) -> Result<f64, &'static str> {
@@ -163,9 +172,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let is_tuned = survey.region.channels.iter().any(|channel| channel.lora().is_some());
     args.modem.into_iter().for_each(|kind| change_modems(&mut survey.region, kind));
     if let Some(folder) = &args.drill {
-        let desks = survey.dispatch_sites();
-        let drill =
-            harbor_generate::storm_on(survey.region, &residents, &desks, DRILL_CUT, DRILL_AFTER, args.seed)?;
+        let (desks, mut region) = (survey.dispatch_sites(), survey.region.clone());
+        harbor_setup::give_side_turns(&mut region, &survey);
+        let drill = harbor_generate::storm_on(region, &residents, &desks, DRILL_CUT, DRILL_AFTER, args.seed)?;
         ensure!(
             !folder.join(harbor_scenario::REGION_FILE).exists(),
             "{} holds a region; choose an empty folder",
@@ -210,7 +219,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         warn("no node has \"dispatch = true\" or a desk, so the design can't say who reaches one");
     }
 
-    let MoneyArgs { budget, modem_price, wifi_price, wifi_km_price, node_price } = args.money;
+    let MoneyArgs {
+        budget,
+        modem_price,
+        wifi_price,
+        wifi_km_price,
+        node_price,
+        battery_wh_price,
+        panel_w_price,
+    } = args.money;
     let options = Options {
         seed: args.seed,
         cut: Duration::from_hours(args.hours),
@@ -220,7 +237,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         retune: (args.retune || args.keep_channels || shares_air).then_some(args.retune),
         wifi_km: args.wifi_km,
         radio_km: args.radio_km,
-        prices: Prices { node: node_price, modem: modem_price, wifi: wifi_price, wifi_km: wifi_km_price },
+        prices: Prices {
+            node: node_price,
+            modem: modem_price,
+            wifi: wifi_price,
+            wifi_km: wifi_km_price,
+            battery_wh: battery_wh_price,
+            panel_w: panel_w_price,
+        },
+        dark_days: args.dark_days.into(),
         budget,
         shortening: args.shorten.and_then(NonZero::new),
         jobs: args.jobs.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN),

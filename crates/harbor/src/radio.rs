@@ -1,19 +1,22 @@
 //! `harbor radio`: tries modems without a region.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use harbor_radio_test::{RealPair, survey};
-use harbor_region::{Band, Channel, ModemKind, Port, Region, Tuning, word_for};
+use harbor_region::{Band, Channel, ModemKind, Port, Region, Sides, SubBand, Tuning, word_for};
 
 use crate::modem_args::one_of;
 use crate::output::say;
 
 const BAUD: u32 = 115_200;
+const SIDES_HZ: [u32; 2] = [868_300_000, 917_000_000];
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Subcommand)]
 pub enum Args {
-    /// Measure two modems on this computer, and say whether the slots fit them
+    /// Measure two modems on this computer, and say whether slots and side turns suit them
     Test(TestArgs),
 }
 
@@ -43,6 +46,9 @@ pub struct TestArgs {
     spreading_factor: Option<u8>,
     #[arg(long, default_value_t = Tuning::LAB.coding_rate)]
     coding_rate: u8,
+    /// Where modems that can retune go for a turn [default: 868300000 in eu868, 917000000 in us915]
+    #[arg(long)]
+    side_frequency_hz: Option<u32>,
     /// Low, as the modems are close together
     #[arg(long, default_value_t = 2)]
     power_dbm: u8,
@@ -91,11 +97,33 @@ impl TestArgs {
         })
     }
 
+    /// The region file's lines for every quicker rate, on one side frequency if there is a place for it.
+    fn sides(&self, home: &Tuning) -> String {
+        if !self.modem.retunes() {
+            return String::new();
+        }
+        let at = |frequency_hz| Tuning { frequency_hz, ..*home };
+        let part = |tuning: Tuning| self.band.part_for(&tuning).map(SubBand::whole);
+        let is_lawful = |&hz: &u32| {
+            hz.abs_diff(home.frequency_hz) >= home.bandwidth_hz
+                && part(at(hz)).is_some_and(|it| self.band.check(&at(hz), it.most_duty, HOUR).is_ok())
+        };
+        let mut lines = format!("quickest_spreading_factor = {}\n", Sides::QUICKEST_FACTOR);
+        if let Some(hz) = self.side_frequency_hz.or(SIDES_HZ.into_iter().find(is_lawful)) {
+            lines += &format!("side_frequencies_hz = [{hz}]\n");
+            if let Some(other) = part(at(hz)).filter(|&it| Some(it) != part(*home)) {
+                lines += &format!("side_duty = {}\n", other.most_duty);
+            }
+        }
+        lines
+    }
+
     /// Read as a region's channel is, so that the same limits hold.
     fn channel(&self) -> anyhow::Result<Channel> {
         let settings = if self.modem.is_lora() {
             let tuning = self.tuning()?;
-            format!("{}duty = {}", toml::to_string(&tuning)?, self.band.most_duty(&tuning).unwrap_or(1.0))
+            let duty = self.band.most_duty(&tuning).unwrap_or(1.0);
+            format!("{}duty = {duty}\n{}", toml::to_string(&tuning)?, self.sides(&tuning))
         } else {
             format!(
                 "rate_bps = {}\noverhead_ms = {}\nframe_bytes = 200\nduty = 1",

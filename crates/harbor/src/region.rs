@@ -1,6 +1,7 @@
 //! `harbor region`: from a list of sites to the folders that its nodes run from.
 
 mod convert;
+mod recover;
 mod signing;
 mod treaty;
 
@@ -17,8 +18,9 @@ pub use self::convert::{kilometres, write_new};
 use crate::output::{self, complain, say, warn};
 
 pub const CATCH_UP: &str = "If the operator's folder is from a backup, copy DATA/spare/region.plan from a node into it, and sign again. \
-    If a thief has signed that plan, run `harbor region replace-key` with --overrule instead.";
-const SIGN_AGAIN: &str = "It takes effect once you sign, and publish the new plan.";
+    If a thief has signed that plan, run `harbor region replace-key` with --overrule instead. \
+    If a deputy has added to it, give it to `harbor region recover` before you sign.";
+pub const SIGN_AGAIN: &str = "It takes effect once you sign, and publish the new plan.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,7 +43,7 @@ enum Command {
     },
     /// Look for typing mistakes, settings that can't work, and single points of failure
     Validate {
-        /// The region file
+        /// The region file, or a signed plan
         region: PathBuf,
         /// Fail on warnings too
         #[arg(long)]
@@ -87,6 +89,34 @@ enum Command {
         /// Its contact card, as `harbor app card` prints it
         card: String,
     },
+    /// Let a resident's app post notices for one place, such as her shelter
+    NoticePoster {
+        /// The region file
+        region: PathBuf,
+        /// The name that residents see on her notices
+        name: String,
+        /// Her contact card, as `harbor app card` prints it
+        #[arg(required_unless_present = "remove", requires = "place")]
+        card: Option<String>,
+        /// The place, as residents know it
+        #[arg(long)]
+        place: Option<String>,
+        /// Take her off the list. Her notices come down once the plan is published
+        #[arg(long, conflicts_with_all = ["card", "place"])]
+        remove: bool,
+    },
+    /// List an app that runs `harbor post`, so that residents can write to email addresses and phone numbers
+    PostOffice {
+        /// The region file
+        region: PathBuf,
+        name: String,
+        /// Its contact card, as `harbor app card` prints it
+        #[arg(required_unless_present = "remove")]
+        card: Option<String>,
+        /// Take it off the list
+        #[arg(long, conflicts_with = "card")]
+        remove: bool,
+    },
     /// Make a spare key, which can replace the operator's if that is lost or stolen
     SpareKey {
         /// The operator's private folder
@@ -111,6 +141,10 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         keep: Vec<String>,
     },
+    /// Rebuild a lost region file and operator's folder from a node's plan, or take in what deputies have added
+    Recover(recover::RecoverArgs),
+    /// Make a key with which someone else may add nodes and links for a time
+    Deputy(recover::DeputyArgs),
     /// Mark a lost or stolen node as revoked in the region file
     Revoke {
         /// The region file
@@ -141,7 +175,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Export(args) => convert::export(args)?,
         Command::Loopback(args) => convert::loopback(args)?,
         Command::Air { region } => {
-            let channels = harbor_run::Channels::serve(&Region::load(&region)?);
+            // The nodes will follow the signed plan's side turns.
+            let survey = Survey::load(&region)?;
+            let mut region = survey.region.clone();
+            harbor_setup::give_side_turns(&mut region, &survey);
+            let channels = harbor_run::Channels::serve(&region);
             let _channels = channels.context("cannot play the radios of this region")?;
             say!("The radios are on the air. Ctrl-C ends them.")?;
             loop {
@@ -149,7 +187,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Command::Validate { region, strict, print } => {
-            let survey = Survey::load(&region)?;
+            let survey = match harbor_setup::read_plan(&region) {
+                Ok((_, plan)) => Survey::of_plan(&plan),
+                Err(error) if region.extension().is_some_and(|it| it == "plan") => return Err(error),
+                Err(_) => Survey::load(&region)?,
+            };
             let audit = audit(&survey);
             audit.weak_spots.iter().for_each(warn);
             look_over(&audit, false)?;
@@ -170,6 +212,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Sign { paths, leave } => {
             signing::sign(&paths, Deployment::open(&paths.folder), None, &leave)?
         }
+        Command::Recover(args) => recover::recover(args)?,
+        Command::Deputy(args) => recover::deputy(args)?,
         Command::Treaty(args) => treaty::treat(args)?,
         Command::EndTreaty(args) => treaty::end(args)?,
         Command::Desk { region, name, card } => {
@@ -190,6 +234,30 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             file.save()?;
             say!("{did} the alerter {}. {SIGN_AGAIN}", quoted(&name))?;
         }
+        Command::NoticePoster { region, name, card, place, .. } => {
+            let mut file = RegionFile::open(&region)?;
+            let did = match card.zip(place) {
+                Some((card, place)) => {
+                    let card = harbor_desktop::parse_card(&card, None)?.1;
+                    if file.set_notice_poster(&name, card, &place)? { "Listed" } else { "Changed" }
+                }
+                None => file.remove_notice_poster(&name).map(|()| "Removed")?,
+            };
+            file.save()?;
+            say!("{did} the notice poster {}. {SIGN_AGAIN}", quoted(&name))?;
+        }
+        Command::PostOffice { region, name, card, .. } => {
+            let mut file = RegionFile::open(&region)?;
+            let did = match card {
+                Some(card) if file.set_post_office(&name, harbor_desktop::parse_card(&card, None)?.1)? => {
+                    "Listed"
+                }
+                Some(_) => "Changed",
+                None => file.remove_post_office(&name).map(|()| "Removed")?,
+            };
+            file.save()?;
+            say!("{did} the post office {}. {SIGN_AGAIN}", quoted(&name))?;
+        }
         Command::SpareKey { folder, file, spare } => {
             let serial = Deployment::open(&folder)?.name_spare(&file, spare.as_deref(), least_serial)?;
             say!("Plan {serial} names the spare key. Publish it, and keep {} offline.", file.display())?;
@@ -198,7 +266,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
         }
         Command::ReplaceKey { folder, spare, overrule, keep } => {
-            let overrule = overrule || Deployment::has_only_doubtful_plan(&folder, &spare)?;
+            let is_doubtful = !overrule && Deployment::has_only_doubtful_plan(&folder, &spare)?;
+            let overrule = overrule || is_doubtful;
             anyhow::ensure!(
                 overrule || keep.is_empty(),
                 "--keep needs --overrule, as no key is left out without that"
@@ -219,7 +288,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                     strangers.join(", ")
                 ));
             }
-            warn_of_overruling(&overruled);
+            warn_of_overruling(&overruled, "copy that plan in again");
+            if is_doubtful {
+                warn(
+                    "that guards against a thief. If your key was only destroyed, don't publish this plan: run \
+                     `harbor region recover` with --destroyed and a new folder, which keeps everyone",
+                );
+            }
             warn_of_branch(stranded_plan);
         }
         Command::Revoke { region, name, desk, alerter } => {
@@ -244,7 +319,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn least_serial() -> u64 {
+pub fn least_serial() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
@@ -257,11 +332,11 @@ fn warn_of_branch(stranded_plan: Option<u64>) {
     }
 }
 
-fn warn_of_overruling(Overruled { left_out, trusted_again }: &Overruled) {
+fn warn_of_overruling(Overruled { left_out, trusted_again }: &Overruled, first_step: &str) {
     let differences = [("leaves out the key of", left_out), ("trusts again a key of", trusted_again)];
     for (verb, holders) in differences.into_iter().filter(|(_, holders)| !holders.is_empty()) {
         warn(format_args!(
-            "it {verb} {}. If the network's plan is right about any of them, copy that plan in again, and repeat this \
+            "it {verb} {}. If the network's plan is right about any of them, {first_step}, and repeat this \
              with --keep NAME",
             holders.join(", ")
         ));

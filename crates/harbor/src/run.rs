@@ -64,7 +64,7 @@ struct SpreadArgs {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::load(&args.scenario)?;
-    args.modem.apply(&mut scenario.region);
+    let paths = args.modem.apply(&mut scenario.region);
     let outline = scenario.outline()?;
     outline.warnings.iter().for_each(warn);
     let spread =
@@ -84,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         settling: SETTLING,
         spread,
         revives: false,
+        paths,
     };
     let map = args.map.map(|port| LiveMap::serve(&scenario.region, port, None)).transpose()?;
     if let Some(map) = &map {

@@ -38,9 +38,6 @@ pub struct Args {
     seed: u64,
     #[command(flatten)]
     modem: ModemArgs,
-    /// Changes nothing, as nodes always spread their health
-    #[arg(long)]
-    health: bool,
     /// Double these assumed numbers of the modems' profile, without telling the nodes
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', value_parser = one_of(&Assumed::WORDS))]
     double: Vec<Assumed>,
@@ -107,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     restart_on_huge_pages();
     let began = Instant::now();
     let mut scenario = Scenario::load(&args.scenario)?;
-    args.modem.apply(&mut scenario.region);
+    let paths = args.modem.apply(&mut scenario.region);
     let names = Names::of("node", scenario.region.nodes.iter().map(|node| &*node.name));
     let lost = args.lost_duty_records.iter().map(|name| Ok(NodeId::at(names.find(name)?)));
     let options = Options {
@@ -116,6 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         sync_time: Duration::from_millis(args.sync_ms.into()),
         modem_jitter: Duration::from_millis(args.modem_jitter_ms.into()),
         doubled: args.double,
+        paths,
         until: args.until_s.map(|until_s| Duration::from_secs(until_s.into())),
         threads: args.threads.map_or_else(rayon::current_num_threads, usize::from),
         ..Options::default()

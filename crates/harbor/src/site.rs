@@ -43,7 +43,12 @@ pub fn run(Args { plan: path, folder }: Args) -> anyhow::Result<ExitCode> {
             )),
         }
     }
-    let files = harbor_page::prepared(&signed, &names);
+    if plan.region.releases.key.is_none() {
+        warn(
+            "the plan has no release key, so these phones get a newer app only from the internet. `harbor release key` makes one",
+        );
+    }
+    let files = harbor_page::prepared(&signed, plan.region.releases.key, &names);
     for (name, bytes) in &files {
         let path = folder.join(name);
         // The folder may be served while it is written.

@@ -12,6 +12,7 @@ use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Refusal, Request};
 
 use crate::files;
 use crate::output::{complain, say};
+use crate::release;
 
 const EXTENSION: &str = "bundles";
 /// For the newest plan and the live alerts.
@@ -77,6 +78,8 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
             }
         }
         let Export { written, files, passed_over, is_complete, .. } = export;
+        // Last, in case the stick fills up.
+        let is_complete = release::stick::export(&args.config, &args.folder).await && is_complete;
         if passed_over > 0 {
             say!("Leaving {passed_over} bundles that are bound the other way (--all takes them)")?;
         }
@@ -164,9 +167,21 @@ impl<N: Iterator<Item = u32>> Export<'_, N> {
 }
 
 pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
+    let has_release = harbor_release::Shelf::has_files(&args.folder);
+    // Mail comes first, as a release may restart the node. But only the release can be sure that the node understands it.
+    let mail = import_mail(&args, has_release);
+    let is_whole = !has_release
+        || harbor_daemon::runtime()?.block_on(release::stick::import(&args.config, &args.folder));
+    mail.map(|code| if is_whole { code } else { ExitCode::FAILURE })
+}
+
+fn import_mail(args: &ImportArgs, has_release: bool) -> anyhow::Result<ExitCode> {
     harbor_daemon::runtime()?.block_on(async {
         let (paths, bulletins) =
             (files_in(&args.folder, EXTENSION)?, files_in(&args.folder, BULLETINS_EXTENSION)?);
+        if has_release && paths.len() + bulletins.len() == 0 {
+            return Ok(ExitCode::SUCCESS);
+        }
         ensure!(paths.len() + bulletins.len() > 0, "{} has no .{EXTENSION} files", args.folder.display());
         let mut port = FilePort::connect(&args.config).await?;
         let has_bulletins = import_bulletins(&mut port, bulletins).await?;

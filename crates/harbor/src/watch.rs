@@ -13,6 +13,8 @@ use harbor_setup::Deployment;
 use crate::output::{print, say, warn};
 use crate::region::CATCH_UP;
 
+const TAKE_IN: &str = "A deputy has added to it, so give DATA/spare/region.plan from a node to `harbor region recover` before you sign.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The operator's folder, or any node's folder or configuration file. It proves that you may watch
@@ -23,6 +25,9 @@ pub struct Args {
     /// Serve the page on this loopback port [default: any that is free]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
+    /// Draw the network on this road map, a PMTiles file of vector tiles [default: map.pmtiles in the folder, if it has one]
+    #[arg(long, value_name = "FILE", conflicts_with = "once")]
+    map: Option<PathBuf>,
     /// Print a line for each node instead, and exit with 1 unless all is well
     #[arg(long, conflicts_with = "port")]
     once: bool,
@@ -38,7 +43,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (folder, newest) = (args.folder.display(), watch.plan_serial());
     let behind = signed.filter(|&signed| signed < newest);
     if let Some(signed) = behind {
-        warn(format_args!("the network has plan {newest}, and {folder} only plan {signed}. {CATCH_UP}"));
+        let remedy = if watch.operators_serial() == signed { TAKE_IN } else { CATCH_UP };
+        warn(format_args!("the network has plan {newest}, and {folder} only plan {signed}. {remedy}"));
     }
     if args.once {
         let survey = watch.survey();
@@ -46,7 +52,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         runtime.shutdown_background();
         return Ok(if survey.is_well() && behind.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
-    let server = harbor_dashboard::serve(watch, args.port)?;
+    let usual_map = Some(args.folder.join(harbor_road_map::FILE_NAME)).filter(|path| path.is_file());
+    let server = harbor_dashboard::serve(watch, args.port, args.map.or(usual_map).as_deref())?;
     say!("Watch the network at {}\nPress Ctrl-C to stop.", server.link())?;
     runtime.block_on(tokio::signal::ctrl_c())?;
     runtime.shutdown_background();
@@ -65,7 +72,7 @@ fn as_node(config: &Path) -> anyhow::Result<(Pass, Plan, Option<String>)> {
     Ok((Pass { keys, operator, plan_file: config.region }, plan, Some(own.to_string())))
 }
 
-fn as_operator(folder: &Path) -> anyhow::Result<(Pass, Plan, Option<String>)> {
+pub fn as_operator(folder: &Path) -> anyhow::Result<(Pass, Plan, Option<String>)> {
     let (plan, keys) = Deployment::open(folder)?.watching()?;
     let plan_file = folder.join("region.plan");
     // The deployment has just checked that this is its operator's plan.

@@ -154,3 +154,28 @@ fn alerters_and_keys_change_by_plans_that_spread_and_cap_files_are_followed() ->
     let _hill = county.start("hill")?;
     county.await_output(&status, is_on_it)
 }
+
+#[test]
+fn a_shelters_manager_posts_for_her_own_place_until_she_is_taken_off_the_list() -> Result<()> {
+    let county = County::new()?;
+    let _nodes = [county.start("quay")?, county.start("hill")?];
+    let init = |name, home| {
+        county.run(&format!("app --folder {name} --region deploy/region.plan init {name} {home}"))
+    };
+    let [_, maria, _] = [init("desk", "hill")?, init("maria", "hill")?, init("ana", "quay")?];
+    let maria = maria.rsplit(' ').next().unwrap_or_default();
+    let post = "app --folder maria notice post water --open 8-18 --near hill Jugs";
+    ensure!(county.run(post).is_err());
+    county.run(&format!("region notice-poster region.toml Maria {maria} --place School"))?;
+    county.change("region sign region.toml deploy")?;
+    county.run(post)?;
+    let is_up = |all: &[Value]| all.len() == 1 && all[0]["place"] == "School" && all[0]["from"] == "Maria";
+    county.await_output("app --folder ana notice list", is_up)?;
+    for refused in ["notice post food --place Mill", "notice remove fuel", "alert send Leave"] {
+        ensure!(county.run(&format!("app --folder maria {refused}")).is_err(), "{refused}");
+    }
+
+    county.run("region notice-poster region.toml Maria --remove")?;
+    county.change("region sign region.toml deploy")?;
+    county.await_output("app --folder ana status", |status| status[0]["notices"]["count"] == 0)
+}

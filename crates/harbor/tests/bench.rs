@@ -28,6 +28,14 @@ fn a_killed_gateway_hands_over_all_that_it_held() {
 }
 
 #[test]
+fn a_restarted_gateway_serves_its_whole_crowd_again() {
+    figure(
+        "shelter --apps 300 --texts 10",
+        " s until every app had heard that its texts are on two machines",
+    );
+}
+
+#[test]
 fn no_message_is_accepted_before_the_slow_disk_has_synced_it() {
     // Both messages are due within a millisecond, so 2 in under a second would mean an early answer.
     assert!(figure("apps --apps 2 --rounds 1 --sync-ms 1000", " messages/s") <= 2.0);

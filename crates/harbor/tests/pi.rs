@@ -1,7 +1,7 @@
 //! `harbor pi`, as a user runs it. `scripts/check-pi.sh` gives its kit to the real programs.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
@@ -166,5 +166,56 @@ fn a_new_kit_destroys_no_last_copy_of_a_key() -> Result<()> {
     ensure!(harbor(here, &["region", "keys", "region.toml", "deploy", "--renew", "hall"])?.0);
     ensure!(harbor(here, &["region", "sign", "region.toml", "deploy"])?.0);
     ensure!(make("hall")?.0 && in_kit()? != key);
+    Ok(())
+}
+
+#[test]
+fn one_command_makes_each_nodes_own_kit_with_one_copy_of_the_program() -> Result<()> {
+    let folder = deployed()?;
+    let (here, kits) = (folder.path(), folder.path().join("kits"));
+    fs::write(here.join("for-a-pi"), elf(183))?;
+    let args = "pi deploy kits --all --country US --program for-a-pi --address 10.20.0.0/16";
+    for _ in 0..2 {
+        let (succeeded, said) = harbor(here, &Vec::from_iter(args.split(' ')))?;
+        ensure!(succeeded && said.contains("2 kits"), "{said}");
+    }
+    let profile = "etc/NetworkManager/system-connections/harbor-links.nmconnection";
+    ensure!(fs::read_to_string(kits.join("mast").join(profile))?.contains("=10.20.0.5/16"));
+    ensure!(!kits.join("hall").join(profile).exists());
+    ensure!(kits.join("hall/poster.html").exists() && !kits.join("mast/poster.html").exists());
+    for node in ["hall", "mast"] {
+        ensure!(fs::read_to_string(kits.join(node).join("node/node.key"))?.contains(&format!("\"{node}\"")));
+        ensure!(kits.join(node).join("harbor").metadata()?.nlink() == 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_kit_refuses_a_serial_port_that_is_not_on_its_boards_header() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let modem = "modem = [{ channel = 'bay', device = '/dev/serial0', dialect = 'kiss-ackmode' }], address";
+    let channel = "channel = [{ name = 'bay', members = ['hall', 'mast'], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 }]";
+    fs::write(folder.path().join("region.toml"), REGION.replace("address", modem) + channel)?;
+    for args in
+        ["region keys region.toml deploy", "region sign region.toml deploy", "pi deploy/nodes/mast kit"]
+    {
+        let (succeeded, said) = harbor(folder.path(), &Vec::from_iter(args.split(' ')))?;
+        ensure!(succeeded, "{said}");
+    }
+    let kit = folder.path().join("kit");
+    ensure!(fs::read_to_string(kit.join("install.sh"))?.contains("uarts='/dev/serial0'"));
+    for (board, port, serial0, is_right) in [
+        ("5 Model B Rev 1.0", "serial0", "ttyAMA10", false),
+        ("5 Model B Rev 1.0", "ttyAMA0", "ttyAMA10", true),
+        ("4 Model B Rev 1.4", "serial0", "serial0", true),
+        ("4 Model B Rev 1.4", "ttyAMA0", "ttyS0", false),
+        ("3 Model B Plus Rev 1.3", "ttyAMA0", "ttyAMA0", true),
+        ("Zero 2 W Rev 1.0", "ttyS0", "ttyAMA0", false),
+        ("2 Model B Rev 1.1", "ttyAMA0", "ttyAMA0", true),
+    ] {
+        let words = [format!("Raspberry Pi {board}"), format!("/dev/{port}"), format!("/dev/{serial0}")];
+        let checked = Command::new("sh").arg(kit.join("check-uart.sh")).args(&words).output()?;
+        ensure!(checked.status.success() == is_right, "{words:?}");
+    }
     Ok(())
 }

@@ -1,7 +1,10 @@
-//! Lists the page's files, so that nobody keeps a list by hand.
+//! Lists the page's files, so that nobody keeps a list by hand, and packs the engine for walk-up phones.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
+
+use lzma_rust2::{CheckType, XzOptions, XzWriter};
 
 fn main() -> io::Result<()> {
     let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("web");
@@ -20,5 +23,20 @@ fn main() -> io::Result<()> {
     }
     rows.sort();
     let out = PathBuf::from(env::var_os("OUT_DIR").unwrap_or_default());
+    // Packing takes far longer than all the rest, and the engine changes far less often than the page.
+    let (engine, packed_from) = (fs::read(page.join("phone/built/engine_bg.wasm"))?, out.join("engine.wasm"));
+    if fs::read(&packed_from).ok().as_ref() != Some(&engine) {
+        fs::write(&packed_from, [])?;
+        fs::write(out.join("engine.xz"), pack(&engine)?)?;
+        fs::write(packed_from, engine)?;
+    }
     fs::write(out.join("files.rs"), format!("&[{}]", rows.join(",\n")))
+}
+
+fn pack(engine: &[u8]) -> io::Result<Vec<u8>> {
+    let mut options = XzOptions::with_preset(6);
+    options.set_check_sum_type(CheckType::Crc32);
+    let mut packer = XzWriter::new(Vec::new(), options)?;
+    packer.write_all(engine)?;
+    packer.finish()
 }

@@ -15,5 +15,5 @@ export default [
     languageOptions: { globals: globals.browser, ecmaVersion: 2023 },
     rules: { "no-restricted-properties": ["error", ...MARKUP.map((property) => ({ property }))] },
   },
-  { files: ["resident/page/browser/**", "resident/page/phones/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
+  { files: ["resident/page/bundle.js", "resident/page/browser/**", "resident/page/phones/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use harbor_bundle::Lane;
 use harbor_region::{NodeId, Window};
 
 /// Nodes that can hand each other bundles: the two ends of a link, or the members of a channel.
@@ -20,9 +21,32 @@ pub struct Segment {
     pub framing: Duration,
     pub largest_sealed_bytes: u32,
     pub capacity: Capacity,
+    pub turns: Turns,
+}
+
+/// How mail that is not urgent crosses a segment, where that differs from how news and emergencies do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Turns {
+    /// How many times as quick it is.
+    pub speedup: f64,
+    /// Several pairs of members can send at once.
+    pub are_parallel: bool,
+    /// If nearer pairs go quicker, the distance at which none does.
+    pub reach_km: Option<f64>,
+    /// A member can't use it and another such segment at once.
+    pub is_exclusive: bool,
+}
+
+impl Turns {
+    pub const PLAIN: Self = Self { speedup: 1.0, are_parallel: false, reach_km: None, is_exclusive: false };
 }
 
 impl Segment {
+    /// How long a member takes to send so many sealed bytes.
+    pub fn sending_s(&self, lane: Lane, bytes: u64) -> f64 {
+        bytes as f64 / self.bytes_per_s / if lane.is_urgent() { 1.0 } else { self.turns.speedup }
+    }
+
     /// Of a short message that goes alone.
     pub fn airtime(&self, bytes: usize) -> Duration {
         self.framing + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)

@@ -3,10 +3,12 @@
 //! After the contact headers, each SESS_INIT brings a fresh nonce in our session extension. The
 //! nonces and the pair's key give the acceptor's proof, which rides in its SESS_INIT, and a key for
 //! each direction. The dialler's proof is its first transfer.
+//!
+//! A node whose plan revokes the other says so in its SESS_INIT, and the session is then only an [outlet](crate::outlet).
 
 use constant_time_eq::constant_time_eq_16;
 use harbor_bundle::Instant;
-use harbor_region::{LinkId, NodeId, NodeKeys};
+use harbor_region::{LinkId, NodeId, NodeKeys, PublicKey};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
@@ -41,13 +43,22 @@ struct Custody {
     proof: Option<[u8; 16]>,
 }
 
+/// What follows the wire version.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Statement {
+    /// The writer's own.
+    key: Option<PublicKey>,
+    revokes_peer: bool,
+}
+
 impl Custody {
     /// The wire version follows the fields, but for version 2, which states none.
-    fn of(init: &Init) -> Result<(Self, u8), Fault> {
+    fn of(init: &Init) -> Result<(Self, u8, Statement), Fault> {
         let custody = init.custody.and_then(|value| postcard::take_from_bytes::<Self>(value).ok());
         let (custody, rest) =
             custody.filter(|(custody, _)| custody.layout == LAYOUT).ok_or(Fault::Stranger)?;
-        Ok((custody, rest.first().copied().unwrap_or(2)))
+        let (&version, rest) = rest.split_first().unwrap_or((&2, &[]));
+        Ok((custody, version, postcard::from_bytes(rest).unwrap_or_default()))
     }
 }
 
@@ -60,6 +71,7 @@ fn check_version(neighbour: &Neighbour, version: u8, outbox: &mut Outbox) -> Res
 /// This node's secrets.
 pub struct Credentials {
     pub keys: NodeKeys,
+    pub public: PublicKey,
     pub rng: ChaCha20Rng,
 }
 
@@ -149,7 +161,7 @@ impl Handshake {
             (_, None, _) => Ok(None),
             (_, Some(Message::Term { reason, .. }), _) => Err(Fault::Terminated(reason)),
             (Stage::DiallerInit, Some(Message::Init(init)), _) => {
-                let (custody, version) = Custody::of(&init)?;
+                let (custody, version, theirs) = Custody::of(&init)?;
                 let is_named = |neighbour: &&Neighbour| {
                     neighbour.link_tag() == custody.link_tag
                         && bpv7::node_uri(neighbour.names[1]).as_bytes() == init.node_id
@@ -157,17 +169,17 @@ impl Handshake {
                 };
                 let neighbour = neighbours.find(is_named).ok_or(Fault::Stranger)?;
                 check_version(neighbour, version, outbox)
-                    .inspect_err(|_| self.send_init(neighbour, custody.nonce, None, outbox))?;
-                self.answer(neighbour, custody.nonce, credentials, outbox);
+                    .inspect_err(|_| self.send_init(neighbour, credentials, custody.nonce, None, outbox))?;
+                self.answer(neighbour, (custody.nonce, theirs), credentials, outbox)?;
                 Ok(None)
             }
             (Stage::AcceptorInit(_), Some(Message::Init(init)), Some(neighbour)) if neighbour.is_foreign => {
                 foreign_terms(neighbour, &init, credentials).map(Some)
             }
             (Stage::AcceptorInit(ours), Some(Message::Init(init)), Some(neighbour)) => {
-                let (custody, version) = Custody::of(&init)?;
+                let (custody, version, theirs) = Custody::of(&init)?;
                 check_version(neighbour, version, outbox)?;
-                let (proof, terms) = own_terms(neighbour, [*ours, custody.nonce], credentials);
+                let (proof, terms) = own_terms(neighbour, theirs, [*ours, custody.nonce], credentials)?;
                 let is_proven = custody.proof.is_some_and(|given| constant_time_eq_16(&given, &proof));
                 if is_proven { Ok(Some(terms)) } else { Err(Fault::Forged) }
             }
@@ -184,7 +196,7 @@ impl Handshake {
     fn greet(&mut self, dialled: Option<&Neighbour>, credentials: &mut Credentials, outbox: &mut Outbox) {
         self.stage = if let Some(neighbour) = dialled {
             let nonce = credentials.rng.random();
-            self.send_init(neighbour, nonce, None, outbox);
+            self.send_init(neighbour, credentials, nonce, None, outbox);
             Stage::AcceptorInit(nonce)
         } else {
             outbox.write(self.connection, tcpcl::CONTACT_HEADER);
@@ -195,23 +207,36 @@ impl Handshake {
     fn answer(
         &mut self,
         neighbour: &Neighbour,
-        theirs: Nonce,
+        (nonce, theirs): (Nonce, Statement),
         credentials: &mut Credentials,
         outbox: &mut Outbox,
-    ) {
+    ) -> Result<(), Fault> {
         let ours = credentials.rng.random();
-        let (proof, terms) = own_terms(neighbour, [theirs, ours], credentials);
-        self.send_init(neighbour, ours, Some(proof), outbox);
+        let (proof, terms) = own_terms(neighbour, theirs, [nonce, ours], credentials)?;
+        self.send_init(neighbour, credentials, ours, Some(proof), outbox);
         self.link = Some(neighbour.link);
         self.stage = Stage::Proof(terms);
+        Ok(())
     }
 
-    fn send_init(&self, neighbour: &Neighbour, nonce: Nonce, proof: Option<[u8; 16]>, outbox: &mut Outbox) {
+    fn send_init(
+        &self,
+        neighbour: &Neighbour,
+        credentials: &Credentials,
+        nonce: Nonce,
+        proof: Option<[u8; 16]>,
+        outbox: &mut Outbox,
+    ) {
         let custody = Custody { layout: LAYOUT, link_tag: neighbour.link_tag(), nonce, proof };
-        let custody = postcard::to_allocvec(&(custody, VERSION)).expect("a Vec takes any number of bytes");
+        let statement = Statement { key: Some(credentials.public), revokes_peer: neighbour.is_revoked() };
+        let custody = match neighbour.may_be_outlet() {
+            true => postcard::to_allocvec(&(custody, VERSION, statement)),
+            false => postcard::to_allocvec(&(custody, VERSION)),
+        };
+        let custody = custody.expect("a Vec takes any number of bytes");
         let node_id = bpv7::node_uri(neighbour.names[0]);
         let init = Init {
-            keepalive_s: neighbour.keepalive().as_secs().try_into().unwrap_or(u16::MAX),
+            keepalive_s: (neighbour.keepalive() + neighbour.rest()).as_secs().try_into().unwrap_or(u16::MAX),
             segment_mru: if neighbour.is_foreign {
                 pace::relayed_piece_bytes(&neighbour.spec) as u64
             } else {
@@ -226,16 +251,22 @@ impl Handshake {
 }
 
 /// A secret of the pair, for one purpose on one link, in the direction that starts at `from`.
-fn derive(neighbour: &Neighbour, keys: &NodeKeys, purpose: u8, from: NodeId, nonces: &[Nonce]) -> [u8; 32] {
+fn derive(neighbour: &Neighbour, secret: &[u8; 32], purpose: u8, from: NodeId, nonces: &[Nonce]) -> [u8; 32] {
     let context =
         [&[purpose][..], &from.number().to_be_bytes(), &neighbour.link_tag(), nonces.as_flattened()];
-    blake3::keyed_hash(neighbour.pair_key(keys), &context.concat()).into()
+    blake3::keyed_hash(secret, &context.concat()).into()
 }
 
-fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut Credentials) -> Terms {
-    let [sending_key, receiving_key] = neighbour.names.map(|from| {
-        Key::new(derive(neighbour, &credentials.keys, b'K', from, nonces), credentials.rng.random())
-    });
+fn terms(
+    neighbour: &Neighbour,
+    secret: &[u8; 32],
+    peer: Peer,
+    nonces: &[Nonce],
+    credentials: &mut Credentials,
+) -> Terms {
+    let [sending_key, receiving_key] = neighbour
+        .names
+        .map(|from| Key::new(derive(neighbour, secret, b'K', from, nonces), credentials.rng.random()));
     let parley_keys = (peer != Peer::Own).then(|| {
         Box::new([neighbour.names, [neighbour.names[1], neighbour.names[0]]].map(|ends| {
             let material =
@@ -247,6 +278,7 @@ fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut 
     // Half the range leaves room to count up.
     Terms {
         peer,
+        is_outlet: false,
         sending_key,
         receiving_key,
         parley_keys,
@@ -256,10 +288,25 @@ fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut 
 
 /// The acceptor's proof, and the terms. `nonces` has the dialler's first. What else the SESS_INITs
 /// say is fixed between our own nodes and is ignored, so altering it achieves nothing.
-fn own_terms(neighbour: &Neighbour, nonces: [Nonce; 2], credentials: &mut Credentials) -> ([u8; 16], Terms) {
+fn own_terms(
+    neighbour: &Neighbour,
+    theirs: Statement,
+    nonces: [Nonce; 2],
+    credentials: &mut Credentials,
+) -> Result<([u8; 16], Terms), Fault> {
+    let mut secret = neighbour.pair_key(&credentials.keys, theirs.key).ok_or(Fault::Stranger)?;
+    let is_outlet = neighbour.is_revoked() || theirs.revokes_peer;
+    // So both ends agree on who has revoked whom, and whoever states a key has at least been a node of this region.
+    if is_outlet {
+        let mut revokes = [neighbour.is_revoked(), theirs.revokes_peer].map(u8::from);
+        revokes.rotate_left(usize::from(!neighbour.we_dial()));
+        let material = [&secret[..], credentials.keys.gossip(), &revokes].concat();
+        secret = blake3::derive_key("harbor stream outlet", &material);
+    }
     let acceptor = neighbour.names[usize::from(neighbour.spec.a == neighbour.local)];
-    let proof = derive(neighbour, &credentials.keys, b'P', acceptor, &nonces);
-    (std::array::from_fn(|index| proof[index]), terms(neighbour, Peer::Own, &nonces, credentials))
+    let proof = derive(neighbour, &secret, b'P', acceptor, &nonces);
+    let terms = Terms { is_outlet, ..terms(neighbour, &secret, Peer::Own, &nonces, credentials) };
+    Ok((std::array::from_fn(|index| proof[index]), terms))
 }
 
 /// The far end has its own session with the relay and may be away, so these keys have no nonces.
@@ -273,5 +320,6 @@ fn foreign_terms(neighbour: &Neighbour, init: &Init, credentials: &mut Credentia
         transfer_mru: size(init.transfer_mru),
         has_heartbeat: init.keepalive_s != 0,
     };
-    Ok(terms(neighbour, peer, &[], credentials))
+    let secret = neighbour.pair_key(&credentials.keys, None).ok_or(Fault::Stranger)?;
+    Ok(terms(neighbour, &secret, peer, &[], credentials))
 }

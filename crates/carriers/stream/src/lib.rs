@@ -14,6 +14,7 @@ mod lag;
 mod link;
 mod neighbour;
 mod outbox;
+mod outlet;
 mod pace;
 mod remnants;
 mod segments;
@@ -77,7 +78,7 @@ impl Streams {
     ) -> Self {
         Self {
             id,
-            credentials: Credentials { keys, rng: ChaCha20Rng::from_seed(seed) },
+            credentials: Credentials { public: keys.public(), keys, rng: ChaCha20Rng::from_seed(seed) },
             links: Neighbour::all(plan, id, foreign).map(Link::new).collect(),
             handshakes: Vec::new(),
             next_tick: now,
@@ -102,7 +103,9 @@ impl Streams {
             link.end(now, Fault::Replaced, &mut self.outbox);
         }
         self.outbox.events.retain(|event| !matches!(event, Event::Changed(..)));
-        self.outbox.events.extend(self.links.iter().map(Link::report));
+        self.outbox
+            .events
+            .extend(self.links.iter().filter(|link| !link.neighbour.is_revoked()).map(Link::report));
         self.outbox.other_versions.clear();
         self.revision = None;
     }

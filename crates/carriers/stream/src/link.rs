@@ -7,6 +7,7 @@ use harbor_carrier::{Arrival, Backlog, ContactState, Event, Verdict};
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
+use crate::outlet::Parcels;
 use crate::pace::{self, TICK};
 use crate::remnants::Remnants;
 use crate::session::Session;
@@ -26,12 +27,16 @@ const RIVAL_PAUSE: Duration = Duration::from_secs(20);
 /// Of bundles that have come by another session. Past it they are lost, as a relay may lose any.
 const MOST_STRAY_BYTES: usize = 16 << 20;
 
+/// Between dials of a revoked neighbour, which has probably gone for good.
+const REVOKED_PAUSE: Duration = Duration::from_secs(15);
+
 const AT_ONCE: Option<Instant> = Some(Instant::ZERO);
 
 pub struct Link {
     pub neighbour: Neighbour,
     pub session: Option<Box<Session>>,
     pub remnants: Remnants,
+    pub parcels: Parcels,
     pub state: ContactState,
     /// When [`Link::drive`] next has work, besides the heartbeat.
     pub due: Option<Instant>,
@@ -47,6 +52,8 @@ pub struct Link {
     /// No tick before these sends a dial, or a heartbeat.
     next_dial: Instant,
     next_beat: Instant,
+    /// Until then a heartbeat goes only to a peer that may be waiting for an answer.
+    rests_until: Instant,
 }
 
 impl Link {
@@ -56,6 +63,7 @@ impl Link {
             neighbour,
             session: None,
             remnants: Remnants::default(),
+            parcels: Parcels::default(),
             state: ContactState::Down,
             due: None,
             strays: Default::default(),
@@ -66,6 +74,7 @@ impl Link {
             held_until,
             next_dial: Instant::ZERO,
             next_beat: Instant::ZERO,
+            rests_until: Instant::ZERO,
         }
     }
 
@@ -78,6 +87,7 @@ impl Link {
             session.sender.start_small();
         }
         (self.session, self.up_since, self.due) = (Some(Box::new(session)), now, AT_ONCE);
+        self.rests_until = now;
         self.change(if self.neighbour.is_foreign { ContactState::Foreign } else { ContactState::Up }, outbox);
     }
 
@@ -86,8 +96,9 @@ impl Link {
         self.due = None;
         self.change(ContactState::Down, outbox);
         self.starts_small = session.sender.has_file_under_way();
-        session.end(fault, outbox);
+        outbox.of_session(session.is_outlet, |outbox| session.end(fault, outbox));
         self.remnants.end_session();
+        self.parcels = Parcels::default();
         // A planned call may be that short, and has no second to spare.
         let is_flap = now - self.up_since < STEADY && self.neighbour.spec.window.is_none();
         self.flaps = if is_flap { (self.flaps + 1).min(HOLD_DOWN_S.len() - 1) } else { 0 };
@@ -114,7 +125,8 @@ impl Link {
 
     fn dial(&mut self, now: Instant, outbox: &mut Outbox) {
         if self.neighbour.we_dial() && now >= self.held_until {
-            self.next_dial = tick_after(now, pace::dial_interval(&self.neighbour.spec));
+            let least = if self.neighbour.is_revoked() { REVOKED_PAUSE } else { Duration::ZERO };
+            self.next_dial = tick_after(now, pace::dial_interval(&self.neighbour.spec).max(least));
             outbox.outputs.push_back(Output::Dial(self.neighbour.link));
         }
     }
@@ -137,8 +149,10 @@ impl Link {
         if let Some(session) = &mut self.session {
             session.sender.shrink();
             session.receiver.shrink();
-            if now >= self.next_beat {
+            if now >= self.next_beat && (session.take_expectation() || now >= self.rests_until) {
                 self.next_beat = tick_after(now, pace::heartbeat(&self.neighbour.spec));
+                self.rests_until =
+                    tick_after(now, pace::heartbeat(&self.neighbour.spec) + self.neighbour.rest());
                 outbox.write(session.connection, KEEPALIVE_MESSAGE);
             }
         }
@@ -146,7 +160,9 @@ impl Link {
 
     pub fn receive(&mut self, now: Instant, bytes: &[u8], outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
-        match session.receive(now, bytes, &self.neighbour, &mut self.remnants, outbox) {
+        match outbox.of_session(session.is_outlet, |outbox| {
+            session.receive(now, bytes, &self.neighbour, &mut self.remnants, outbox)
+        }) {
             Ok(has_work) if has_work || self.state == ContactState::Suspect => self.due = AT_ONCE,
             Ok(_) => {}
             Err(fault) => self.end(now, fault, outbox),
@@ -166,7 +182,10 @@ impl Link {
         for stray in std::mem::take(&mut self.strays).0 {
             session.receive_stray(now, &stray, &self.neighbour, &mut self.remnants, outbox);
         }
-        match session.drive(now, &self.neighbour, &mut self.remnants, backlog, outbox) {
+        let backlog = if session.is_outlet { &mut self.parcels } else { backlog };
+        match outbox.of_session(session.is_outlet, |outbox| {
+            session.drive(now, &self.neighbour, &mut self.remnants, backlog, outbox)
+        }) {
             Ok((state, due)) => {
                 self.due = due;
                 self.change(state, outbox);
@@ -175,8 +194,17 @@ impl Link {
         }
     }
 
+    /// Since when it has been an outlet for this node's mail.
+    pub fn outlet_since(&self) -> Option<Instant> {
+        let is_outlet = self.session.as_ref().is_some_and(|session| session.is_outlet);
+        (is_outlet && !self.neighbour.is_revoked()).then_some(self.up_since)
+    }
+
+    /// An outlet stays down for all but what is surrendered.
     fn change(&mut self, to: ContactState, outbox: &mut Outbox) {
-        if std::mem::replace(&mut self.state, to) != to {
+        if self.session.as_ref().is_none_or(|session| !session.is_outlet)
+            && std::mem::replace(&mut self.state, to) != to
+        {
             outbox.events.push_back(self.report());
         }
     }

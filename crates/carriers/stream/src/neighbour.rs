@@ -40,17 +40,18 @@ pub struct Neighbour {
     pub news_lifetime: NewsLifetime,
     /// The plan that this node runs, where the link is foreign.
     pub plan: Option<SignedPlan>,
-    public: PublicKey,
+    /// `None` if it is revoked.
+    public: Option<PublicKey>,
     /// Worked out at the first handshake, as many links never come up.
     pair_key: OnceCell<[u8; 32]>,
 }
 
 impl Neighbour {
-    /// Every link of `local` whose ends are both unrevoked.
+    /// Every link of `local`, unless that is revoked. Of those to revoked nodes, only the ones that can be [outlets](crate::outlet).
     pub fn all(plan: &Plan, local: NodeId, foreign: Foreign) -> impl Iterator<Item = Self> {
         plan.region.links.iter().enumerate().filter_map(move |(index, spec)| {
             let node = [(spec.a, spec.b), (spec.b, spec.a)].into_iter().find(|ends| ends.0 == local)?.1;
-            let public = *plan.key(local).and(plan.peer_key(node))?;
+            let public = plan.key(local).map(|_| plan.peer_key(node).copied())?;
             let (link, spec) = (LinkId(index as u16), spec.clone());
             let others = foreign.links.iter().filter(|&&other| other != link);
             let has_twin = others
@@ -70,6 +71,7 @@ impl Neighbour {
                 public,
                 pair_key: OnceCell::new(),
             })
+            .filter(|it| !it.is_revoked() || it.may_be_outlet())
         })
     }
 
@@ -96,14 +98,33 @@ impl Neighbour {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
-    pub fn pair_key(&self, keys: &NodeKeys) -> &[u8; 32] {
-        self.pair_key.get_or_init(|| keys.pair_with(&self.public).derive("harbor stream 1"))
+    /// Only a lasting link of our own leads to a mirror, and a window's bytes are scarce.
+    pub fn may_be_outlet(&self) -> bool {
+        !self.is_guest && !self.is_foreign && self.spec.window.is_none()
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.public.is_none()
+    }
+
+    /// The plan no longer has a revoked node's key, so that is the one which it has `stated`.
+    pub fn pair_key(&self, keys: &NodeKeys, stated: Option<PublicKey>) -> Option<[u8; 32]> {
+        let with = |public| keys.pair_with(&public).derive("harbor stream 1");
+        match self.public {
+            Some(public) => Some(*self.pair_key.get_or_init(|| with(public))),
+            None => stated.map(with),
+        }
     }
 
     /// The keepalive that a session asks for. A relay may count only whole messages against it.
     pub fn keepalive(&self) -> Duration {
         let slack = if self.is_foreign { crate::pace::relay_slack(&self.spec) } else { Duration::ZERO };
         crate::pace::heartbeat(&self.spec) + slack
+    }
+
+    /// See [`crate::pace::rest`]. A foreign relay knows no such rule.
+    pub fn rest(&self) -> Duration {
+        if self.is_foreign { Duration::ZERO } else { crate::pace::rest(&self.spec) }
     }
 
     pub fn round_trip(&self) -> Duration {

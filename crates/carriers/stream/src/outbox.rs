@@ -19,6 +19,8 @@ pub fn shrink_if_empty<T>(queue: &mut VecDeque<T>) {
 pub struct Outbox {
     pub outputs: VecDeque<Output>,
     pub events: VecDeque<Event>,
+    /// Those of [outlets](crate::outlet), which the node's routing never hears.
+    pub outlet_events: VecDeque<Event>,
     /// A signed plan from across a foreign relay.
     pub plan: Option<bytes::Bytes>,
     /// Bundles that a foreign relay has given to one link's session, and that may be another's.
@@ -29,6 +31,16 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// Runs a step of a session, and keeps its events apart if it is an outlet.
+    pub fn of_session<T>(&mut self, is_outlet: bool, step: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.events.len();
+        let result = step(self);
+        if is_outlet {
+            self.outlet_events.extend(self.events.drain(before..));
+        }
+        result
+    }
+
     pub fn write(&mut self, connection: Connection, bytes: impl Into<bytes::Bytes>) {
         self.outputs.push_back(Output::Write { connection, bytes: bytes.into() });
     }

@@ -13,6 +13,8 @@ const HEARTBEAT_BYTES: usize = 106;
 /// Heartbeats take at most one part in so many of a link, and dials one in so many while it is down.
 const HEARTBEAT_SHARE: u32 = 10;
 const DIAL_SHARE: u32 = 2;
+/// An idle link that is paid for by the byte then takes about 1 MB a day, and a NAT still keeps its mapping.
+const METERED_REST: Duration = Duration::from_secs(20);
 /// A mark's packet.
 const MARK_BYTES: usize = 150;
 const SHORTEST_REASSURANCE: Duration = Duration::from_millis(100);
@@ -29,6 +31,11 @@ pub fn sending_time(link: &Link, bytes: usize) -> Duration {
 /// Whole ticks.
 pub fn heartbeat(link: &Link) -> Duration {
     in_ticks(sending_time(link, HEARTBEAT_BYTES) * HEARTBEAT_SHARE)
+}
+
+/// How much longer than a [`heartbeat`] an end may be silent, while it owes the other nothing.
+pub fn rest(link: &Link) -> Duration {
+    if link.is_metered() { METERED_REST.saturating_sub(heartbeat(link)) } else { Duration::ZERO }
 }
 
 pub fn relayed_piece_bytes(link: &Link) -> usize {

@@ -30,6 +30,7 @@ fn segment(link: &Link) -> Segment {
             + STALL.mul_f64(link.loss),
         bytes_per_s,
         framing: Duration::ZERO,
+        turns: harbor_carrier::Turns::PLAIN,
         largest_sealed_bytes: u32::MAX,
         capacity: Capacity::Unmetered { window: link.window, is_fragile: link.medium == Medium::Fiber },
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Area, LARGEST_BYTES, Source};
+use crate::{Area, Details, LARGEST_BYTES, Sections, Source};
 
 /// A longer emergency is kept current by updates, which show that somebody still means it.
 pub const LONGEST_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
@@ -46,6 +46,12 @@ pub struct Extras {
     /// The date that it first had, if this is only its signer's new date for it.
     #[serde(skip)]
     pub first_dated_s: Option<u32>,
+    /// Its signer's app could not tell the time, so it may be older than its date or have ended already.
+    #[serde(skip)]
+    pub is_time_unsure: bool,
+    /// What a later release has added.
+    #[serde(skip)]
+    pub unread: Sections,
 }
 
 /// For some whom a thread no longer warns, the warning has not ended, but goes on in another line.
@@ -67,6 +73,8 @@ pub struct Warning<T = String> {
     pub area: Area,
     /// The first is for readers who have none of the languages.
     pub wordings: Vec<Wording<T>>,
+    #[serde(skip)]
+    pub details: Details,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,10 +105,10 @@ impl<T> Alert<T> {
     pub fn convert<U>(self, mut convert: impl FnMut(T) -> Option<U>) -> Option<Alert<U>> {
         let Self { signer, issued_s, revises_s, kept_s, warning, extras } = self;
         let warning = match warning {
-            Some(Warning { lifetime_s, is_test, area, wordings }) => {
+            Some(Warning { lifetime_s, is_test, area, wordings, details }) => {
                 let each = |Wording { language, text }| Some(Wording { language, text: convert(text)? });
                 let wordings = wordings.into_iter().map(each).collect::<Option<_>>()?;
-                Some(Warning { lifetime_s, is_test, area, wordings })
+                Some(Warning { lifetime_s, is_test, area, wordings, details })
             }
             None => None,
         };
@@ -115,40 +123,6 @@ impl<T> Alert<T> {
     /// Within a thread, this is the same for all signings of one version.
     pub fn first_dated_s(&self) -> u32 {
         self.extras.first_dated_s.unwrap_or(self.issued_s)
-    }
-
-    pub fn has_extras(&self) -> bool {
-        self.extras != Extras::default()
-    }
-
-    /// Appends it in postcard, then its extras if it has any, and then whichever it has of an origin and a first date.
-    pub fn encode(&self, bytes: Vec<u8>) -> Vec<u8>
-    where
-        T: Serialize,
-    {
-        let encoded = match self.has_extras() {
-            true => postcard::to_extend(&(self, &self.extras), bytes),
-            false => postcard::to_extend(self, bytes),
-        };
-        let mut bytes = encoded.expect("a vector always has room");
-        bytes.extend(self.extras.origin.iter().flatten());
-        bytes.extend(self.extras.first_dated_s.into_iter().flat_map(u32::to_be_bytes));
-        bytes
-    }
-
-    pub fn decode<'a>(bytes: &'a [u8]) -> Option<Self>
-    where
-        T: Deserialize<'a>,
-    {
-        let (alert, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
-        if rest.is_empty() {
-            return Some(alert);
-        }
-        let (extras, rest) = postcard::take_from_bytes::<Extras>(rest).ok()?;
-        let (origin, rest) = rest.split_first_chunk().map_or((None, rest), |(it, rest)| (Some(*it), rest));
-        let first_dated_s =
-            if rest.is_empty() { None } else { Some(u32::from_be_bytes(rest.try_into().ok()?)) };
-        Some(Self { extras: Extras { origin, first_dated_s, ..extras }, ..alert })
     }
 }
 

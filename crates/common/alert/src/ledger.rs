@@ -8,8 +8,6 @@ use crate::Signed;
 /// The most threads of one key that anybody keeps. One more displaces the one whose time at the nodes ends first. Those
 /// that are updated or cancelled are kept for a week, and this is room for 36 of them a day.
 pub const THREADS_EACH: usize = 256;
-/// An app signs no more while it has so many in force.
-pub const MOST_CURRENT: usize = 16;
 
 /// What one key has signed of a [`Line`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +45,13 @@ impl<T> Default for Ledger<T> {
 impl<T> Ledger<T> {
     /// The alert whose place a new one of this thread would take.
     fn rival(&self, thread: Thread) -> Option<&(Signed, T)> {
-        let own = self.iter().filter(|(held, _)| held.thread.key == thread.key);
-        let least = own.clone().min_by_key(|(held, _)| worth(held)).filter(|_| own.count() >= THREADS_EACH);
-        self.get(thread).or(least)
+        self.get(thread).or_else(|| self.next_to_go(thread.key))
+    }
+
+    /// The alert that this key's next thread would displace, if there is no room for one more.
+    pub fn next_to_go(&self, key: ResidentKey) -> Option<&(Signed, T)> {
+        let own = self.iter().filter(|(held, _)| held.thread.key == key);
+        own.clone().min_by_key(|(held, _)| worth(held)).filter(|_| own.count() >= THREADS_EACH)
     }
 
     pub fn admits(&self, alert: &Signed) -> bool {

@@ -6,6 +6,8 @@
 
 mod alert;
 mod area;
+mod details;
+mod encoding;
 mod incident;
 mod ledger;
 mod rulings;
@@ -15,9 +17,11 @@ mod zones;
 
 pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Warning, Wording};
 pub use area::{Area, Nodes, warnable};
+pub use details::{Details, Flag};
+pub use encoding::{LATEST_VERSION, Sections};
 pub use incident::{Digest, Id, Incident, Message, Name};
-pub use ledger::{Ledger, Line, MOST_CURRENT, THREADS_EACH, Thread};
+pub use ledger::{Ledger, Line, THREADS_EACH, Thread};
 pub use rulings::Ruling;
-pub use signed::{LARGEST_BYTES, Signed};
+pub use signed::{LARGEST_BYTES, Signed, SignersDigest, signers_digest};
 pub use source::{Dossier, Ending, Messages, Source, Version};
 pub use zones::Zones;

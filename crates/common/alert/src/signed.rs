@@ -1,14 +1,14 @@
-//! An alert as apps and disks have it: the version, the alert in postcard, and an Ed25519 signature.
+//! An alert as apps and disks have it: the version, its [encoding](crate::encoding), and an Ed25519 signature.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKey};
 use harbor_bundle::ResidentKey;
 use harbor_bundle::app::BulletinId;
 
-use crate::{Alert, AlertError, Dossier, LONGEST_LIFETIME, Line, Thread, Version, Warning};
+use crate::{Alert, AlertError, Dossier, LATEST_VERSION, LONGEST_LIFETIME, Line, Thread, Version, Warning};
 
-/// An alert has the first unless it has [`crate::Extras`], and the last if those name an origin or a first date.
-const VERSIONS: [u8; 3] = [1, 2, 3];
 const CONTEXT: &[u8] = b"harbor alert";
 /// Room for the 1,800 characters of a broadcast alert in four languages, and it is still one packet to an app.
 pub const LARGEST_BYTES: usize = 8000;
@@ -24,6 +24,15 @@ pub struct Signed {
     pub kept_s: u32,
     /// What its dossier says that it replaces, if it has one.
     replaced: Option<Vec<Version>>,
+}
+
+pub type SignersDigest = [u8; 4];
+
+/// Shows whether two plans believe the same alerters.
+pub fn signers_digest(keys: impl IntoIterator<Item = ResidentKey>) -> SignersDigest {
+    let keys = Vec::from_iter(BTreeSet::from_iter(keys.into_iter().map(|key| key.0)));
+    let hash = blake3::hash(keys.as_flattened());
+    std::array::from_fn(|place| hash.as_bytes()[place])
 }
 
 impl Warning {
@@ -117,12 +126,12 @@ impl Signed {
 }
 
 fn body(alert: &Alert) -> Vec<u8> {
-    let has_more = alert.extras.origin.is_some() || alert.extras.first_dated_s.is_some();
-    alert.encode(vec![VERSIONS[usize::from(alert.has_extras()) + usize::from(has_more)]])
+    alert.encode(vec![alert.version()])
 }
 
 fn split(bytes: &[u8]) -> Option<(Alert, &[u8; SIGNATURE_LENGTH])> {
-    let (_, rest) = bytes.split_first().filter(|(version, _)| VERSIONS.contains(version))?;
+    let (&version, rest) =
+        bytes.split_first().filter(|(version, _)| (1..=LATEST_VERSION).contains(version))?;
     let (body, signature) = rest.split_last_chunk()?;
-    Some((Alert::decode(body)?, signature))
+    Some((Alert::decode(version, body)?, signature))
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode;
 use crate::incident::{Digest, Id, Message, Name};
 use crate::{Area, Nodes, Signed, Zones};
 
@@ -217,8 +218,4 @@ fn place_in<T: PartialEq>(table: &mut Vec<T>, item: T) -> u8 {
     let place = table.iter().take_while(|&it| *it != item).count();
     table.extend((place == table.len()).then_some(item));
     place as u8
-}
-
-fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("a vector always has room")
 }

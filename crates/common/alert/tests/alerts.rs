@@ -2,8 +2,8 @@
 
 use ed25519_dalek::SigningKey;
 use harbor_alert::{
-    Alert, AlertError, Area, Dossier, Ending, Extras, Ledger, Message, Messages, Name, Nodes, Sequel, Signed,
-    Source, THREADS_EACH, Version, Warning, Wording, Zones,
+    Alert, AlertError, Area, Details, Dossier, Ending, Extras, Flag, Ledger, Message, Messages, Name, Nodes,
+    Sequel, Signed, Source, THREADS_EACH, Version, Warning, Wording, Zones,
 };
 use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
@@ -16,7 +16,13 @@ fn alert(issued_s: u32, revises_s: u32, texts: &[(&str, &str)]) -> Alert {
     let wordings =
         texts.iter().map(|&(language, text)| Wording { language: language.into(), text: text.into() });
     let area = Area::from_iter([7, 3, 4, 5].map(NodeId));
-    let warning = Warning { lifetime_s: 600, is_test: false, area, wordings: wordings.collect() };
+    let warning = Warning {
+        lifetime_s: 600,
+        is_test: false,
+        area,
+        wordings: wordings.collect(),
+        details: Default::default(),
+    };
     Alert { issued_s, revises_s, kept_s: 600, warning: Some(warning), ..Alert::default() }
 }
 
@@ -169,4 +175,42 @@ fn a_dossier_with_zones_and_an_overruled_outline_is_read_whole() {
     ];
     assert_eq!(postcard::from_bytes(&sample.concat()).as_ref(), Ok(&dossier));
     assert_eq!(dossier.messages(&Nodes::new()), messages);
+}
+
+/// The sample never changes once it is released.
+#[test]
+fn an_alert_of_the_fourth_version_is_read_whole_with_a_section_that_this_release_lacks() {
+    let mut whole = alert(1011, 11, &[("en", "Leave now")]);
+    let details = Details {
+        onset_s: Some(1200),
+        flags: [Flag::Evacuate, Flag::Unlikely].into(),
+        events: vec!["Surge".into()],
+    };
+    whole.warning.as_mut().unwrap().details = details;
+    let (origin, first_dated_s, unread) = (Some([5; 8]), Some(1000), [(99, vec![1, 2, 3])].into());
+    whole.extras = Extras { origin, first_dated_s, is_time_unsure: true, unread, ..Extras::default() };
+    let signed = Signed::new(&key(1), whole.clone()).unwrap();
+    let sample = &include_bytes!("version-4.alert")[..];
+    assert_eq!((sample[0], signed.alert()), (4, Alert { signer: signed.alert().signer, ..whole }));
+    assert_eq!(Signed::open(sample.into(), [ResidentKey::of(&key(1))]), Ok(signed));
+}
+
+#[test]
+fn a_cancellation_ends_a_warning_whose_names_it_joins_in_another_way_and_no_other() {
+    let message = |place: u8, names: &str| {
+        let names = Vec::from_iter(names.split(';').map(|it| it.trim().to_owned()));
+        let zones = Some(Zones::new(&Vec::new(), &names).with_wording(&names));
+        Message { places: Some([place; 8]), zones, ..Message::default() }
+    };
+    for (warned, cancelled, ends) in [
+        ("North Shore; South Shore", "North Shore and South Shore", true),
+        ("North Shore and South Shore", "south shore; the North Shore.", true),
+        ("A; B; C", "A, B, and C", true),
+        ("Zona E; Zona F", "Zona E y Zona F", true),
+        ("Zona E; Zona F", "Zona; Zona F", false),
+        ("North Shore; South Shore; Pier", "North Shore and South Shore", false),
+        ("Portland", "Main Street, Portland", false),
+    ] {
+        assert_eq!(!message(1, warned).has_zone_beyond(&[&message(2, cancelled)]), ends, "{cancelled}");
+    }
 }

@@ -1,14 +1,16 @@
 //! The order in which packets leave. Each lane keeps its own order, and passes those below it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_bundle::app::{Packet, ToApp, ToNode, URGENT_PAGES, list_page};
 use harbor_bundle::{BundleId, Kind};
 use harbor_region::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::window::Window;
 
 /// The longest ordinary text fits, so that only files go in pieces.
 pub const SHORT_PACKET_BYTES: usize = 10 << 10;
@@ -26,6 +28,16 @@ pub trait Speech: Serialize + DeserializeOwned {
 
     /// False for emergencies, and for every packet on which one may depend.
     fn can_wait(&self) -> bool;
+
+    /// Of the packets that have this alike, only the latest is worth sending. Such a packet is a *list*.
+    fn subject(&self) -> Option<u16> {
+        None
+    }
+
+    /// Whether its slot's lists must go before it.
+    fn follows_lists(&self) -> bool {
+        false
+    }
 
     /// Whether a person is watching it go.
     fn shows_progress(&self) -> bool {
@@ -65,7 +77,23 @@ impl Speech for ToNode {
     fn can_wait(&self) -> bool {
         match self {
             Self::Submit(submit) => !is_urgent(submit.envelope.kind),
-            other => matches!(other, Self::Release(_) | Self::Detach),
+            Self::Deposit { sealed, .. } => list_page(sealed).is_none_or(|it| !URGENT_PAGES.contains(&it)),
+            other => {
+                matches!(other, Self::Release(_) | Self::Detach | Self::Foresee(_) | Self::Digest(_))
+            }
+        }
+    }
+
+    fn subject(&self) -> Option<u16> {
+        let Self::Deposit { sealed, .. } = self else { return None };
+        list_page(sealed)
+    }
+
+    /// Nothing may follow a slot's end, and a message is saved together with the page that lists it.
+    fn follows_lists(&self) -> bool {
+        match self {
+            Self::Submit(submit) => !matches!(submit.envelope.kind, Kind::Receipt | Kind::UrgentReceipt),
+            other => matches!(other, Self::Detach | Self::Digest(_) | Self::AskSaved(_)),
         }
     }
 
@@ -102,8 +130,15 @@ impl Speech for ToApp {
 #[derive(Default)]
 pub struct Lanes {
     pub prompt: VecDeque<Bytes>,
-    pub ordinary: VecDeque<Bytes>,
+    pub ordinary: VecDeque<Ordinary>,
+    /// By slot and subject.
+    pub lists: BTreeMap<(u32, u16), Bytes>,
     pub files: VecDeque<File>,
+}
+
+pub struct Ordinary {
+    pub bytes: Bytes,
+    is_submission: bool,
 }
 
 pub struct File {
@@ -138,8 +173,11 @@ impl Lanes {
         }
         // A request that passed a release could be refused for the room that it gives back.
         let keeps_place = packet.body.releases().is_some()
-            && self.ordinary.is_empty()
-            && self.prompt.len() < MOST_PROMPT_RELEASES;
+            && self.prompt.len() < MOST_PROMPT_RELEASES
+            && !self.ordinary.iter().any(|it| it.is_submission);
+        if packet.body.follows_lists() {
+            self.send_lists(packet.slot, packet.body.can_wait());
+        }
         let bytes = packet.encode();
         if bytes.len() > SHORT_PACKET_BYTES {
             let (total_bytes, shows_progress) = (bytes.len(), packet.body.shows_progress());
@@ -151,15 +189,42 @@ impl Lanes {
                 shows_progress,
                 turn: Turn::Unasked,
             });
+        } else if let Some(subject) = packet.body.subject() {
+            self.lists.insert((packet.slot, subject), bytes);
         } else if packet.body.can_wait() && !keeps_place {
-            self.ordinary.push_back(bytes);
+            self.ordinary.push_back(Ordinary { bytes, is_submission: packet.body.submits().is_some() });
         } else {
             self.prompt.push_back(bytes);
         }
     }
 
+    /// Each page always takes the same lane, so that no version passes another.
+    fn send_lists(&mut self, slot: u32, can_wait: bool) {
+        let urgent = (slot, URGENT_PAGES.start)..(slot, URGENT_PAGES.end);
+        self.prompt.extend(self.lists.extract_if(urgent, |_, _| true).map(|(_, bytes)| bytes));
+        if can_wait {
+            let others = self.lists.extract_if((slot, u16::MIN)..=(slot, u16::MAX), |_, _| true);
+            self.ordinary.extend(others.map(|(_, bytes)| Ordinary { bytes, is_submission: false }));
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.prompt.is_empty() && self.ordinary.is_empty() && self.files.is_empty()
+        !self.has_packets() && self.files.is_empty()
+    }
+
+    pub fn has_packets(&self) -> bool {
+        !(self.prompt.is_empty() && self.ordinary.is_empty() && self.lists.is_empty())
+    }
+
+    /// The next packet that may leave, if it `fits`.
+    pub fn pop(&mut self, window: &Window, fits: impl Fn(&Bytes) -> bool) -> Option<Bytes> {
+        if !self.prompt.is_empty() || !window.has_room() {
+            self.prompt.pop_front_if(|it| fits(it))
+        } else if !self.ordinary.is_empty() || !window.has_little_under_way() {
+            self.ordinary.pop_front_if(|it| fits(&it.bytes)).map(|it| it.bytes)
+        } else {
+            self.lists.first_entry().filter(|it| fits(it.get())).map(|it| it.remove())
+        }
     }
 }
 

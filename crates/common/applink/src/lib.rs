@@ -7,10 +7,12 @@
 //! | --- | --- |
 //! | `link` | The state machine |
 //! | `noise` | The handshake, against the plan's key for the node |
+//! | `knock` | Waiting for that at a crowded node |
 //! | `lanes` | The order in which packets leave |
 //! | `window` | How much may be under way, and how long an answer may take |
 
 mod error;
+mod knock;
 mod lanes;
 mod link;
 mod noise;
@@ -19,6 +21,7 @@ mod window;
 use harbor_bundle::app::{ToApp, ToNode};
 
 pub use error::LinkError;
+pub use knock::Doorstep;
 pub use lanes::{SHORT_PACKET_BYTES, Speech};
 pub use link::{Event, Link};
 pub use noise::{Gateway, Stranger};
@@ -27,7 +30,7 @@ pub use noise::{Gateway, Stranger};
 ///
 /// In every version, a node answers a first record of another version with this byte alone. That is how an outdated
 /// app knows to call through the gateway's own page.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 /// The page of an earlier gateway makes no call that it is handed in a link.
 pub const FIRST_WITH_CALL_LINKS: u8 = 5;
 /// What every browser's data channel takes as one message.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
@@ -11,6 +12,7 @@ use harbor_region::{NodeId, NodeKeys, Plan};
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
 
+use crate::knock::{self, Knocker};
 use crate::lanes::{Lanes, SHORT_PACKET_BYTES, Turn};
 use crate::window::Window;
 use crate::{Gateway, LARGEST_RECORD_BYTES, LinkError, Speech, Stranger, noise};
@@ -22,6 +24,8 @@ const ROOM_BYTES: usize = LARGEST_RECORD_BYTES - 64;
 const CHUNK_HEADER_BYTES: usize = 3;
 /// An end that has this many answers waiting should read no more questions.
 const MOST_PROMPT_PACKETS: usize = 1024;
+/// An end that holds its pongs says this often that it is still there, which is well within an app's patience.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event<T> {
@@ -49,21 +53,26 @@ impl<T> Event<T> {
 /// A record's plaintext is any number of these.
 #[derive(Serialize, Deserialize)]
 enum Chunk<'a> {
-    Packet(&'a [u8]),
+    Packet(#[serde(serialize_with = "as_bytes")] &'a [u8]),
     Ping,
     Pongs(u32),
     /// A packet of this length would like to follow in pieces.
     Announce(u32),
     Go,
-    Piece(&'a [u8]),
+    Piece(#[serde(serialize_with = "as_bytes")] &'a [u8]),
     /// No more pieces of it will come.
     Abandon,
     /// Abandon it and announce it again, unless all of it has left.
     Recall,
 }
 
+/// Otherwise a slice is written a byte at a time.
+fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
 enum Phase {
-    Dialling(Box<HandshakeState>, Arc<Plan>),
+    Dialling(Box<HandshakeState>, Arc<Plan>, Box<Knocker>),
     Listening(Box<HandshakeState>, Gateway),
     Open(Box<TransportState>),
     Failed,
@@ -79,7 +88,13 @@ struct Incoming {
 pub struct Link<T: Speech> {
     /// No file goes on while this is set. Other packets do.
     pub holds_files: bool,
+    /// For a node that is behind with this app. The app's window then stays shut, so it sends only what can't wait.
+    pub holds_pongs: bool,
+    /// For an app. A crowded node then lets it in first.
+    pub has_emergency: bool,
     phase: Phase,
+    /// On a node's end, until the first record after the handshake.
+    may_hear_knock: bool,
     handshake: Option<Vec<u8>>,
     /// On an app's end, the node that the handshake proved.
     node: Option<NodeId>,
@@ -95,6 +110,8 @@ pub struct Link<T: Speech> {
     owes_recall: bool,
     owes_ping: bool,
     last_heard: Instant,
+    last_spoke: Instant,
+    owes_sign_of_life: bool,
     events: VecDeque<Event<T::Reply>>,
 }
 
@@ -102,7 +119,8 @@ impl Link<ToNode> {
     /// `seed` must be fresh randomness. No packet leaves until the node has proved a key of this plan.
     pub fn dial(now: Instant, seed: [u8; 32], plan: Arc<Plan>) -> Self {
         let (handshake, record) = noise::dial(seed);
-        Self { handshake: Some(record), ..Self::new(now, Phase::Dialling(Box::new(handshake), plan)) }
+        let phase = Phase::Dialling(Box::new(handshake), plan, Box::new(Knocker::new(seed)));
+        Self { handshake: Some(record), ..Self::new(now, phase) }
     }
 
     /// A gateway may have got its key from a plan that the app has missed, or be of another region. Then, in place of
@@ -144,6 +162,9 @@ impl<T: Speech> Link<T> {
     fn new(now: Instant, phase: Phase) -> Self {
         Self {
             holds_files: false,
+            holds_pongs: false,
+            has_emergency: false,
+            may_hear_knock: matches!(phase, Phase::Listening(..)),
             phase,
             handshake: None,
             node: None,
@@ -158,6 +179,8 @@ impl<T: Speech> Link<T> {
             owes_recall: false,
             owes_ping: false,
             last_heard: now,
+            last_spoke: now,
+            owes_sign_of_life: false,
             events: VecDeque::new(),
         }
     }
@@ -206,6 +229,20 @@ impl<T: Speech> Link<T> {
     }
 
     pub fn deadline(&self) -> Instant {
+        let usual = || self.next_sign_of_life().into_iter().fold(self.end_of_silence(), Instant::min);
+        self.next_knock().unwrap_or_else(usual)
+    }
+
+    /// While a crowded node has told the app to wait: when it next has something to send.
+    pub fn next_knock(&self) -> Option<Instant> {
+        if let Phase::Dialling(.., knocker) = &self.phase { knocker.due } else { None }
+    }
+
+    fn next_sign_of_life(&self) -> Option<Instant> {
+        (self.holds_pongs && !self.owes_sign_of_life).then(|| self.last_spoke + SIGN_OF_LIFE_EVERY)
+    }
+
+    fn end_of_silence(&self) -> Instant {
         match (&self.phase, self.window.waiting_since()) {
             (Phase::Open(_), Some(since)) if T::IS_TRUSTING => since.max(self.last_heard) + T::PATIENCE,
             (Phase::Open(_), Some(since)) => since + T::PATIENCE,
@@ -216,7 +253,8 @@ impl<T: Speech> Link<T> {
 
     /// Hand over the records that have come first: a device that slept has not been left in silence.
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
-        if now < self.deadline() {
+        self.owes_sign_of_life |= self.next_sign_of_life().is_some_and(|due| due <= now);
+        if now < self.end_of_silence() || self.next_knock().is_some() {
             return Ok(());
         }
         if !matches!(self.phase, Phase::Open(_)) || self.window.waiting_since().is_some() {
@@ -233,8 +271,18 @@ impl<T: Speech> Link<T> {
             return Err(LinkError::Malformed);
         }
         self.last_heard = now;
+        match &mut self.phase {
+            Phase::Dialling(_, plan, knocker) if knock::is_wait(record) => {
+                return knocker.hear(now, record, std::iter::once(&**plan).chain(self.host.as_deref()));
+            }
+            // One may have crossed the handshake's answer.
+            Phase::Open(_) if std::mem::take(&mut self.may_hear_knock) && knock::is_knock(record) => {
+                return Ok(());
+            }
+            _ => {}
+        }
         self.phase = Phase::Open(match std::mem::replace(&mut self.phase, Phase::Failed) {
-            Phase::Dialling(handshake, plan) => {
+            Phase::Dialling(handshake, plan, _) => {
                 let (keys, gateway) = noise::verify(*handshake, record, &plan, self.host.take().as_deref())?;
                 match gateway {
                     Ok(gateway) => {
@@ -323,12 +371,17 @@ impl<T: Speech> Link<T> {
         if let Some(record) = self.handshake.take() {
             return Some(record.into());
         }
+        if let Phase::Dialling(.., knocker) = &mut self.phase {
+            // The node's silence counts from this.
+            return knocker.poll(now, self.has_emergency).inspect(|_| self.last_heard = now).map(Bytes::from);
+        }
         if !matches!(self.phase, Phase::Open(_)) {
             return None;
         }
         let plain = self.fill_record(now);
         let Phase::Open(keys) = &mut self.phase else { return None };
         (!plain.is_empty()).then(|| {
+            self.last_spoke = now;
             let mut record = vec![0; plain.len() + TAG_BYTES];
             keys.write_message(&plain, &mut record).expect("a record is within Noise's limits");
             record.into()
@@ -337,8 +390,9 @@ impl<T: Speech> Link<T> {
 
     fn fill_record(&mut self, now: Instant) -> Vec<u8> {
         let mut plain = Vec::new();
-        if self.owed_pongs > 0 {
-            put(&mut plain, &Chunk::Pongs(std::mem::take(&mut self.owed_pongs)));
+        let pongs = if self.holds_pongs { 0 } else { std::mem::take(&mut self.owed_pongs) };
+        if std::mem::take(&mut self.owes_sign_of_life) || pongs > 0 {
+            put(&mut plain, &Chunk::Pongs(pongs));
         }
         // Ahead of any `Go`, which would be the next file's.
         if std::mem::take(&mut self.owes_recall) {
@@ -351,14 +405,12 @@ impl<T: Speech> Link<T> {
             put(&mut plain, &Chunk::Ping);
         }
         loop {
-            let may_wait = self.lanes.prompt.is_empty() && self.window.has_room();
-            let lane = if may_wait { &mut self.lanes.ordinary } else { &mut self.lanes.prompt };
-            let fits = |packet: &mut Bytes| plain.len() + CHUNK_HEADER_BYTES + packet.len() <= ROOM_BYTES;
-            let Some(packet) = lane.pop_front_if(fits) else { break };
+            let fits = |packet: &Bytes| plain.len() + CHUNK_HEADER_BYTES + packet.len() <= ROOM_BYTES;
+            let Some(packet) = self.lanes.pop(&self.window, fits) else { break };
             put(&mut plain, &Chunk::Packet(&packet));
             self.window.spend(packet.len());
         }
-        if self.lanes.prompt.is_empty() && self.lanes.ordinary.is_empty() {
+        if !self.lanes.has_packets() {
             self.fill_with_file(&mut plain);
         }
         if self.window.wants_ping() {

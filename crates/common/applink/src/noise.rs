@@ -46,6 +46,13 @@ pub fn dial(seed: [u8; 32]) -> (HandshakeState, Vec<u8>) {
     (handshake, record)
 }
 
+/// The key that [`dial`] draws from this seed.
+pub fn ephemeral(seed: [u8; 32]) -> NodeKeys {
+    let mut secret = [0; 32];
+    Seeded(seed).stream().fill(&mut secret);
+    NodeKeys::new(secret, [0; 32])
+}
+
 /// The node's half, ready for the app's first record.
 pub fn listen(seed: [u8; 32], keys: &NodeKeys) -> HandshakeState {
     let responder = builder(seed).local_private_key(keys.secret_bytes()).and_then(Builder::build_responder);
@@ -101,6 +108,12 @@ fn builder(seed: [u8; 32]) -> Builder<'static> {
 /// The library's own primitives, with randomness from the driver.
 struct Seeded([u8; 32]);
 
+impl Seeded {
+    fn stream(&self) -> blake3::OutputReader {
+        blake3::Hasher::new_keyed(&self.0).finalize_xof()
+    }
+}
+
 struct Stream(blake3::OutputReader);
 
 impl Random for Stream {
@@ -112,7 +125,7 @@ impl Random for Stream {
 
 impl CryptoResolver for Seeded {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(Stream(blake3::Hasher::new_keyed(&self.0).finalize_xof())))
+        Some(Box::new(Stream(self.stream())))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {

@@ -49,6 +49,12 @@ impl Window {
         self.unconfirmed_bytes < self.limit_bytes
     }
 
+    /// A list waits for this, however wide the window. One that was wide for a link that has turned slow would otherwise fill
+    /// with lists that are out of date.
+    pub fn has_little_under_way(&self) -> bool {
+        self.unconfirmed_bytes < MODEST_BYTES
+    }
+
     /// Two pieces fill the window, so that one travels while the other is answered. On a long path they are small,
     /// or a piece's own sending time would pass for a queue.
     pub fn piece_bytes(&self) -> usize {

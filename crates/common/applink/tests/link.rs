@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_applink::{AppEnd, Event, Gateway, LARGEST_RECORD_BYTES, Link, LinkError, NodeEnd, Speech};
-use harbor_bundle::app::{Challenge, Delivery, GatewayClock, Packet, Submit, ToApp, ToNode};
+use harbor_applink::{
+    AppEnd, Doorstep, Event, Gateway, LARGEST_RECORD_BYTES, Link, LinkError, NodeEnd, Speech,
+};
+use harbor_bundle::app::{Challenge, Delivery, GatewayClock, Packet, Submit, ToApp, ToNode, list_header};
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
 use harbor_region::{NodeId, NodeKeys, Plan, Region};
 
@@ -131,6 +133,7 @@ fn submit(kind: Kind, bytes: usize) -> ToNode {
         again: false,
         seen_at: None,
         train: None,
+        reader: None,
     })
 }
 
@@ -139,6 +142,7 @@ fn deliver(kind: Kind, bytes: usize) -> ToApp {
         number: 1,
         envelope: envelope(kind, bytes),
         age: Duration::ZERO,
+        counting: harbor_bundle::Counting::Broken,
         urgent: false,
     })
 }
@@ -356,4 +360,93 @@ fn a_request_does_not_pass_the_release_that_makes_room_for_it() {
     assert!(pair.run(1.0).is_ok());
     let heard = pair.node.heard.into_iter().filter_map(|(_, event)| event.into_packet());
     assert_eq!(Vec::from_iter(heard.map(|packet| packet.body)), said);
+}
+
+#[test]
+fn an_emergency_passes_lists_of_unconfirmed_messages_and_the_latest_replaces_those_that_wait() {
+    let list = |fill| ToNode::Deposit {
+        sealed: list_header(0).into_iter().chain([fill; 5000]).collect(),
+        replaces: false,
+    };
+    let mut pair = Pair::new();
+    for fill in 0..120 {
+        // By then the window has grown wide.
+        pair.rate_bps = if fill < 60 { 2_000_000 } else { 64_000 };
+        pair.app.send(list(fill));
+        pair.run(0.25).unwrap();
+    }
+    let called = pair.now;
+    pair.app.send(submit(Kind::Emergency, 100));
+    pair.run(60.0).unwrap();
+    assert!(pair.node.heard_at(submit(Kind::Emergency, 100)).unwrap() - called < Duration::from_secs(3));
+    assert!(pair.node.heard_at(list(119)).unwrap() - called < Duration::from_secs(3));
+}
+
+#[test]
+fn no_message_passes_the_page_that_lists_it() {
+    let page = |number| ToNode::Deposit { sealed: list_header(number).to_vec().into(), replaces: false };
+    let urgent = harbor_bundle::app::URGENT_PAGES.start;
+    let said = [page(0), submit(Kind::Normal, 100), page(urgent), submit(Kind::Emergency, 100)];
+    let mut pair = Pair::new();
+    said.iter().for_each(|packet| pair.app.send(packet.clone()));
+    assert!(pair.run(1.0).is_ok());
+    let heard = pair.node.heard.into_iter().filter_map(|(_, event)| event.into_packet());
+    assert_eq!(Vec::from_iter(heard.map(|packet| packet.body)), [2, 3, 0, 1].map(|it| said[it].clone()));
+}
+
+/// An app that has been told to wait, with its first record and the node's side.
+fn kept_waiting(seed: u8, nonce: u8) -> Option<(AppEnd, Bytes, Doorstep)> {
+    let (plan, keys) = plan(1);
+    let mut app = AppEnd::dial(Instant::ZERO, [seed; 32], plan);
+    let first = app.poll_message(Instant::ZERO)?;
+    let doorstep = Doorstep::new([nonce; 32], QUAY, &keys[0].public(), &first)?;
+    app.handle_message(Instant::ZERO, &doorstep.wait()).ok()?;
+    Some((app, first, doorstep))
+}
+
+#[test]
+fn a_waiting_app_knocks_for_as_long_as_it_is_answered_and_at_once_for_a_new_emergency() {
+    let ((mut app, first, mut doorstep), keys) = (kept_waiting(1, 1).unwrap(), plan(1).1);
+    let (mut now, mut knocks) = (Instant::ZERO, std::collections::BTreeSet::new());
+    for has_emergency in [[false; 30], [true; 30]].concat() {
+        let is_new = std::mem::replace(&mut app.has_emergency, has_emergency) != has_emergency;
+        now = if is_new { now } else { app.deadline() };
+        app.handle_timeout(now).unwrap();
+        let knock = app.poll_message(now).unwrap();
+        assert_eq!((doorstep.hear(&keys[0], &knock), app.poll_message(now)), (Ok(has_emergency), None));
+        assert!(knock.len() == 13 && knocks.insert(knock));
+        app.handle_message(now, &doorstep.wait()).unwrap();
+    }
+    now = app.deadline();
+    let crossing = app.poll_message(now).unwrap();
+    assert_eq!(app.handle_timeout(app.deadline()), Err(LinkError::Silent));
+    let mut node = NodeEnd::answer(now, [2; 32], &keys[0], gateway(QUAY));
+    [first, crossing].iter().for_each(|record| node.handle_message(now, record).unwrap());
+    app.handle_message(now, &node.poll_message(now).unwrap()).unwrap();
+    assert_eq!(app.poll_event(), Some(Event::Opened(gateway(QUAY))));
+}
+
+#[test]
+fn only_its_own_node_reads_a_knock_and_only_on_its_own_connection() {
+    let (keys, (mut app, ..)) = (plan(1).1, kept_waiting(1, 1).unwrap());
+    app.has_emergency = true;
+    let knock = app.poll_message(Instant::ZERO).unwrap();
+    let read = |keys, nonce| kept_waiting(1, nonce).unwrap().2.hear(keys, &knock);
+    assert_eq!([read(&keys[0], 1), read(&keys[1], 1), read(&keys[0], 2)], [Ok(true), Ok(false), Ok(false)]);
+}
+
+#[test]
+fn a_node_that_is_behind_holds_texts_back_and_keeps_the_link_open_to_an_emergency() {
+    let mut pair = Pair::new();
+    pair.run(1.0).unwrap();
+    pair.node.end.holds_pongs = true;
+    (0..100).for_each(|_| pair.app.send(submit(Kind::Normal, 200)));
+    pair.run(120.0).unwrap();
+    assert!(pair.node.heard.len() < 10);
+    pair.app.send(submit(Kind::Emergency, 100));
+    pair.run(0.1).unwrap();
+    assert!(pair.node.heard_at(submit(Kind::Emergency, 100)).is_some());
+    pair.node.end.holds_pongs = false;
+    pair.run(5.0).unwrap();
+    assert_eq!(pair.node.heard.len(), 101);
 }

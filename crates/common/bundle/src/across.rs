@@ -4,7 +4,7 @@
 use harbor_region::{CountyCode, NodeId};
 
 use crate::Mailbox;
-use crate::app::{Challenge, Foresight, ToApp, ToNode};
+use crate::app::{Bulletin, BulletinRequest, Challenge, Foresight, ToApp, ToNode};
 
 impl ToNode {
     /// This packet from an app of one county, for a node of another.
@@ -27,10 +27,12 @@ impl ToNode {
             | Self::Stale(_)
             | Self::Bulletin(_)
             | Self::AskDesk
+            | Self::Register(_)
             | Self::Deposit { .. }
             | Self::Reconsider
             | Self::AskBacklog
             | Self::AskSaved(_)
+            | Self::Digest(_)
             | Self::Calls(_)
             | Self::Tag(_)
             | Self::Forgo(_) => {}
@@ -40,7 +42,8 @@ impl ToNode {
 
     /// It is about a county's own alerts, plans or desks, and so is not for another's gateway.
     pub fn stays_at_home(&self) -> bool {
-        matches!(self, Self::Bulletin(_) | Self::Calls(_) | Self::Untaken(_))
+        matches!(self, Self::Bulletin(_) | Self::Calls(_) | Self::Untaken(_) | Self::Register(_))
+            && !matches!(self, Self::Bulletin(BulletinRequest::Follow(_)))
     }
 }
 
@@ -60,7 +63,7 @@ impl ToApp {
             | Self::Detached
             | Self::Admitted { .. }
             | Self::Refused { .. }
-            | Self::Saved(_)
+            | Self::Saved { .. }
             | Self::Resubmit
             | Self::Displaced
             | Self::LaterNote(_)
@@ -70,9 +73,13 @@ impl ToApp {
             | Self::Deposit(_)
             | Self::Postponed { .. }
             | Self::Failing
+            | Self::Register(_)
             | Self::Backlog { .. }
             | Self::Pass(_)
+            | Self::SealedStamp(_)
             | Self::Lacks(_)
+            | Self::Holding { .. }
+            | Self::Leave(_)
             | Self::Calls(_) => {}
         }
         self
@@ -80,6 +87,9 @@ impl ToApp {
 
     /// An app believes it only from a gateway of its own county.
     pub fn stays_at_home(&self) -> bool {
-        matches!(self, Self::Bulletin(_) | Self::Calls(_) | Self::Pass(_))
+        matches!(
+            self,
+            Self::Bulletin(_) | Self::Calls(_) | Self::Pass(_) | Self::Register(_) | Self::Leave(_)
+        ) && !matches!(self, Self::Bulletin(Bulletin::Afar(..)))
     }
 }

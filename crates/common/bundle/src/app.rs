@@ -12,19 +12,47 @@ use harbor_region::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use crate::bulletin::{Bulletin, BulletinId, BulletinRequest};
+pub use crate::bulletin::{Afar, Bulletin, BulletinId, BulletinRequest};
 use crate::{
-    BundleId, Class, Envelope, Instant, Kind, Lifetime, Mailbox, Pass, PassTag, ResidentKey, Signature,
-    Whereabouts,
+    BundleId, Class, Envelope, Instant, Kind, Lifetime, Mailbox, Pass, PassTag, ReaderCheck, ResidentKey,
+    SealedStamp, Signature, Whereabouts,
 };
 
 pub const LARGEST_PACKET_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + 256;
 /// Room for an app's latest thousand conversations.
 pub const LARGEST_DEPOSIT_BYTES: usize = 96 << 10;
-/// A deposit that begins with this byte takes the place of any other that does, and no other takes its place.
-pub const SINGLE_DEPOSIT: u8 = 4;
 /// Comes before a deposit that a node sends on to its resident as a text.
 pub const MAILED_DEPOSIT: [u8; 2] = [0xE0, 0x40];
+
+/// The first byte of a page of a list, whose number follows, and that of the one page that 0.6.0 had.
+const PAGE: u8 = 17;
+pub const FORMER_PAGE: u8 = 4;
+
+/// How a page of an app's list of unconfirmed messages begins. Such a deposit takes the place of the last that began alike,
+/// and no other takes its place.
+pub fn list_header(page: u16) -> [u8; 3] {
+    let [high, low] = page.to_be_bytes();
+    [PAGE, high, low]
+}
+
+/// The pages that list emergencies, which wait for no other.
+pub const URGENT_PAGES: Range<u16> = 0x7000..0x8000;
+/// A page that lists a message is longer than this, and one with nothing on it is not.
+const EMPTY_PAGE_BYTES: usize = 64;
+
+/// Whether a deposit is a page that may list a message.
+pub fn may_list_any(sealed: &[u8]) -> bool {
+    list_page(sealed).is_some() && sealed.len() > EMPTY_PAGE_BYTES
+}
+
+/// Which page of that list a deposit is, if any.
+pub fn list_page(sealed: &[u8]) -> Option<u16> {
+    match *sealed {
+        [FORMER_PAGE, ..] => Some(0),
+        [PAGE, high, low, ..] => Some(u16::from_be_bytes([high, low])),
+        _ => None,
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet<T> {
@@ -68,7 +96,8 @@ pub enum ToNode {
     Bulletin(BulletinRequest),
     /// Asks where a call should go.
     AskDesk,
-    /// Asks the node to hand these bytes back at each attachment, after or in place of earlier ones. It may forget.
+    /// Asks the node to hand these bytes back at each attachment, after or in place of earlier ones. It may forget
+    /// all but a page of a list, which must come before the messages that it lists.
     Deposit {
         sealed: Bytes,
         replaces: bool,
@@ -86,11 +115,18 @@ pub enum ToNode {
     Untaken(Vec<Untaken>),
     /// The file of this request will not be submitted after all.
     Forgo(u64),
-    /// It follows the submissions that it names, and replaces any earlier one for that mailbox.
+    /// It follows the submissions that it names, and replaces any earlier one for that mailbox. If its messages
+    /// begin with all of that one's, those receipts stay behind its own.
     Foresee(Foresight),
     /// For the note in the `Attach` that it follows, at a node of another county.
     Tag(PassTag),
+    /// A row for the register of who is safe. `harbor-register` defines these bytes.
+    Register(Bytes),
+    /// An `AskSaved` for each of up to [`MOST_IN_DIGEST`] texts.
+    Digest(Vec<BundleId>),
 }
+
+pub const MOST_IN_DIGEST: usize = 256;
 
 /// The receipts that an app's messages to one contact are likely to get. If one comes while the app is closed, it stands
 /// for a `Release` of those that it covers.
@@ -145,7 +181,7 @@ pub struct Attach {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
-    /// The `Admit` that this follows, if it was on this attachment.
+    /// The `Admit` that this follows, if it was on this attachment. Under a [`StandingLeave`], none has had this number.
     pub request: Option<u64>,
     pub envelope: Envelope,
     pub age: Duration,
@@ -155,6 +191,8 @@ pub struct Submit {
     pub seen_at: Option<NodeId>,
     /// Present if this text may wait at the node for more to the same person.
     pub train: Option<Train>,
+    /// Without it, a node believes any app of that mailbox which says that it has taken the message.
+    pub reader: Option<ReaderCheck>,
 }
 
 /// One envelope that may travel in place of a text and those just before it, if they are all still at the node.
@@ -182,8 +220,12 @@ pub enum ToApp {
         request: u64,
         refusal: Refusal,
     },
-    /// The envelope is on the node's disk.
-    Saved(BundleId),
+    /// The envelope is on the node's disk. For a message, this comes again whenever the count changes.
+    Saved {
+        id: BundleId,
+        /// How many are known to have it: 1, or 2 for two or more.
+        machines: u8,
+    },
     Deliver(Delivery),
     Outlook {
         to_home: NodeId,
@@ -243,6 +285,39 @@ pub enum ToApp {
     Calls(ToDesk),
     /// For a resident of the node's own county, if that has treaties. It follows `Attached`.
     Pass(Pass),
+    /// What has become of the rows that the app has put in the register, and those that they draw.
+    Register(Bytes),
+    /// As `WordOfNote`, from a keeper abroad. It doesn't say where, and this node can't read it.
+    SealedStamp(SealedStamp),
+    /// Just before `Attached`: the node holds messages of this resident's, so a `Digest` is worth its round trip.
+    Holding {
+        takes_foresights: bool,
+    },
+    /// It replaces the last on this attachment.
+    Leave(Option<StandingLeave>),
+}
+
+/// A node with ample room admits short texts in advance, for the homes that IP reaches. The app submits one at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandingLeave(Bytes);
+
+impl StandingLeave {
+    pub const LARGEST_BODY_BYTES: u32 = 1024;
+
+    /// Of each node of the plan, whether it is reached.
+    pub fn new(reach: &[bool]) -> Self {
+        Self(
+            reach
+                .chunks(8)
+                .map(|bits| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit)))
+                .collect(),
+        )
+    }
+
+    pub fn covers(&self, home: NodeId) -> bool {
+        !home.is_abroad()
+            && self.0.get(home.index() / 8).is_some_and(|byte| byte >> (home.index() % 8) & 1 == 1)
+    }
 }
 
 /// Why a node can't save a message.
@@ -260,6 +335,8 @@ pub struct Delivery {
     pub number: u64,
     pub envelope: Envelope,
     pub age: Duration,
+    /// Since it was sealed.
+    pub counting: crate::Counting,
     /// It travelled as an emergency, and so earns an urgent receipt.
     pub urgent: bool,
 }
@@ -276,6 +353,10 @@ pub enum Refusal {
     /// No route that works now could carry it within its lifetime, however idle.
     TooLarge {
         largest_bytes: u32,
+    },
+    /// The node may go dark before a file has left it.
+    LowBattery {
+        retry_after: Duration,
     },
 }
 
@@ -331,7 +412,13 @@ pub struct PacketError(postcard::Error);
 
 impl<T: Serialize + DeserializeOwned> Packet<T> {
     pub fn encode(&self) -> Bytes {
-        postcard::to_allocvec(self).expect("a packet always encodes").into()
+        let packet = postcard::to_extend(self, Vec::with_capacity(self.encoded_bytes()));
+        packet.expect("a packet always encodes").into()
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+            .expect("a packet always encodes")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, PacketError> {

@@ -1,8 +1,9 @@
-//! What an app and its node say about alerts and plans, which are public and signed.
+//! What an app and its node say about alerts, notices and plans, which are public and signed.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_region::{CountyCode, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// The start of the hash of a signed alert, or of a plan's difference. It only spares sending one twice.
@@ -26,6 +27,14 @@ pub enum BulletinRequest {
     PlanAfter(u64),
     /// A signed plan that is newer than the node's.
     Publish(Bytes),
+    /// Asks for the alerts of other counties, each named by the full name of one of its nodes. It replaces the last.
+    Follow(Vec<NodeId>),
+    /// Asks for the notices but these, and from then on for each new one.
+    Notices(Vec<BulletinId>),
+    /// A notice that this app has signed. It is answered as an alert is.
+    Post(Bytes),
+    /// The topic that rings when mail waits here for this app, if any should. It replaces the last.
+    Bell(Option<crate::bell::TopicPrint>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,4 +52,19 @@ pub enum Bulletin {
     Plan { delta: Bytes, newest: u64 },
     /// The Unix time by the latest clock among the node's neighbours, while that is ahead of its own.
     LaterClock(Option<crate::Instant>),
+    /// Of a county that the app follows.
+    Afar(CountyCode, Afar),
+    /// The app checks its signature.
+    Notice(Bytes),
+    /// Those were all that the app asked for.
+    NoMoreNotices,
+}
+
+/// A gateway's word of another county's alerts, which it can't check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Afar {
+    /// Its age errs low.
+    Alert { signed: Bytes, age: Duration },
+    /// Those were all that the county had at most this long ago, from the alerters who have this digest.
+    Whole { signers: [u8; 4], age: Duration },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Kind, Trail};
+use crate::{Envelope, Kind, ReaderCheck, Trail};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -30,9 +30,33 @@ pub struct Route {
     /// It binds only the node that has just been handed the bundle.
     pub budget: Budget,
     pub trail: Trail,
+    /// Radios and sticks leave it behind.
+    pub reader: Option<ReaderCheck>,
+    pub counting: Counting,
 }
 
-type WireRoute = (NodeId, u8, Standing, Deferral, Met, Budget);
+/// Whether all of a bundle's age has been counted. A restart, a copy or a stick breaks the count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counting {
+    Broken,
+    Whole,
+}
+
+impl Counting {
+    const SHIFT: u32 = 6;
+
+    /// It shares a byte with the redirects, on links and on disk.
+    pub fn beside(self, redirects: u8) -> u8 {
+        (self as u8) << Self::SHIFT | redirects.min((1 << Self::SHIFT) - 1)
+    }
+
+    pub fn split(byte: u8) -> (Self, u8) {
+        let is_whole = byte >> Self::SHIFT == Self::Whole as u8;
+        (if is_whole { Self::Whole } else { Self::Broken }, byte % (1 << Self::SHIFT))
+    }
+}
+
+type WireRoute = (NodeId, u8, Standing, Deferral, Met, Budget, Option<ReaderCheck>);
 
 /// The first two are written as a flag is, so mail that stays in its county has no bytes for a trail.
 #[derive(Serialize, Deserialize)]
@@ -43,24 +67,28 @@ enum Met {
 }
 
 impl From<Route> for WireRoute {
-    fn from(Route { target, redirects, standing, deferral, overland, budget, trail }: Route) -> Self {
+    fn from(route: Route) -> Self {
+        let Route { target, redirects, standing, deferral, overland, budget, trail, reader, counting } =
+            route;
+        let redirects = counting.beside(redirects);
         let met = match (trail, overland) {
             (Trail::NONE, false) => Met::Nothing,
             (Trail::NONE, true) => Met::Cut,
             _ => Met::Border { overland, trail },
         };
-        (target, redirects, standing, deferral, met, budget)
+        (target, redirects, standing, deferral, met, budget, reader)
     }
 }
 
 impl From<WireRoute> for Route {
-    fn from((target, redirects, standing, deferral, met, budget): WireRoute) -> Self {
+    fn from((target, redirects, standing, deferral, met, budget, reader): WireRoute) -> Self {
         let (overland, trail) = match met {
             Met::Nothing => (false, Trail::NONE),
             Met::Cut => (true, Trail::NONE),
             Met::Border { overland, trail } => (overland, trail),
         };
-        Self { target, redirects, standing, deferral, overland, budget, trail }
+        let (counting, redirects) = Counting::split(redirects);
+        Self { target, redirects, standing, deferral, overland, budget, trail, reader, counting }
     }
 }
 
@@ -179,6 +207,8 @@ impl Route {
             overland: false,
             budget: Budget::FULL,
             trail: Trail::NONE,
+            reader: None,
+            counting: Counting::Broken,
         }
     }
 }

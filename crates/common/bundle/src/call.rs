@@ -105,6 +105,16 @@ impl Call {
         }
     }
 
+    /// Whether it is still on its way to the desk that its caller chose.
+    pub fn is_unmoved(&self) -> bool {
+        self.tried.is_empty()
+    }
+
+    /// It goes to another desk in place of the first, which may still be tried later.
+    pub fn note_shed(&mut self) {
+        self.tried.resize(self.tried.len().max(1), 0);
+    }
+
     /// The same call for another mailbox.
     pub fn readdress(&self, envelope: &Envelope, to: Mailbox) -> Envelope {
         let sealed = match self.tried.len() as u8 {

@@ -11,7 +11,7 @@ use crate::{Initials, Mark, Marks, Source, Statement};
 /// A caller's further words begin a new call.
 pub const MOST_WORDS: usize = 64;
 /// Further replies reach the caller, and not the other dispatchers.
-pub const MOST_REPLIES: usize = 144;
+pub const MOST_REPLIES: usize = 168;
 /// Signs, claims, and what has become of replies, are no longer than this. They have their own room, which no reply can take.
 const BRIEF_BYTES: usize = 24;
 const MOST_BRIEF: usize = 3 * MOST_REPLIES;
@@ -22,6 +22,9 @@ const MOST_SEALINGS: usize = 10;
 const MOST_STATEMENTS: usize = 32;
 /// Twice the dispatchers that nodes choose among.
 const MOST_STOPS: usize = 512;
+
+/// Ends the claim of a close.
+const CLOSED: u8 = 1;
 
 /// No seal is as short.
 pub const SIGN_BYTES: usize = 4;
@@ -171,25 +174,31 @@ impl Call {
         let is_small = |sealed: &Bytes| sealed.len() <= LARGEST_SEALED_BYTES;
         let (old, new): (Vec<_>, Vec<_>) =
             news.words.into_iter().partition(|(name, _)| self.words.contains_key(name));
+        let mut remarks = news.replies;
         let words = old.into_iter().chain(fit(new, self.words.len(), MOST_WORDS)).map(|(name, word)| {
             let ours = self.words.get(&name).unwrap_or(&none);
             let is_known = *ours != none || word.sealed.is_empty();
             let (marks, sealed) = (ours.marks(), word.sealed.into_iter().filter(is_small));
-            let statements = word.statements.into_iter().take(MOST_STATEMENTS).filter(|it| {
-                (ours.statements.len() < MOST_STATEMENTS || it.marks.covers(&marks) && it.marks != marks)
-                    && it.is_credible(plan, source, name, is_known.then_some(&marks))
-            });
+            let (statements, doubted): (BTreeSet<_>, _) =
+                word.statements.into_iter().take(MOST_STATEMENTS).partition(|it| {
+                    (ours.statements.len() < MOST_STATEMENTS || it.marks.covers(&marks) && it.marks != marks)
+                        && it.is_credible(plan, source, name, is_known.then_some(&marks))
+                });
+            let closers = doubted.iter().filter_map(|it| it.former_closer(plan, name));
+            let claims = closers.map(|by| Bytes::from([&name[..], &by, &[CLOSED]].concat()));
+            remarks.extend(claims.filter(|claim| !self.replies.contains(claim)));
             let sealed = fit(sealed, ours.sealed.len(), MOST_SEALINGS).collect();
-            (name, Word { sealed, unix_s: word.unix_s, statements: statements.collect() })
+            (name, Word { sealed, unix_s: word.unix_s, statements })
         });
+        let words = words.filter(|(_, word)| *word != none).collect();
         let (old, new): (Vec<_>, Vec<_>) =
             news.stops.into_iter().partition(|(stop, _)| self.stops.contains_key(stop));
         let replies = [true, false].into_iter().flat_map(|brief| {
-            let alike = news.replies.iter().filter(move |it| is_small(it) && is_brief(it) == brief);
+            let alike = remarks.iter().filter(move |it| is_small(it) && is_brief(it) == brief);
             alike.take(self.room_for_remarks(brief)).cloned()
         });
         Self {
-            words: words.filter(|(_, word)| *word != none).collect(),
+            words,
             replies: replies.collect(),
             shown_at: fit(news.shown_at, self.shown_at.len(), MOST_STOPS).collect(),
             stops: old.into_iter().chain(fit(new, self.stops.len(), MOST_STOPS)).collect(),
@@ -247,11 +256,16 @@ impl Call {
         self.add_remark(Bytes::copy_from_slice(&sign));
     }
 
-    /// The words that a gateway says were taken under 0.4.0, and by whom. Nothing proves that, so it settles no word.
-    pub fn claims(&self) -> impl Iterator<Item = (Name, Initials)> {
+    /// The words that were taken under 0.4.0, or closed by one who had left the plan when that was heard, and by whom. Nothing
+    /// proves that a dispatcher did so, and it settles no word.
+    pub fn claims(&self) -> impl Iterator<Item = (Name, Initials, Mark)> {
         self.replies.iter().filter_map(|it| {
-            let (&word, by) = it.split_first_chunk()?;
-            Some((word, by.try_into().ok()?))
+            let (&word, rest) = it.split_first_chunk()?;
+            match rest.split_first_chunk()? {
+                (&by, []) => Some((word, by, Mark::Taken)),
+                (&by, [CLOSED]) => Some((word, by, Mark::Closed)),
+                _ => None,
+            }
         })
     }
 

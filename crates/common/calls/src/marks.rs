@@ -106,6 +106,13 @@ impl Marks {
         self.0.iter().filter(|entry| entry.mark == Some(Mark::New)).map(|entry| entry.by)
     }
 
+    /// Those that stand, each with its dispatcher and its time. One who has opened a call again counts as having put it back.
+    pub fn standing(&self) -> Vec<(Initials, Mark, u32)> {
+        let reopening = self.0.iter().filter(|_| self.is_void()).max_by_key(|entry| entry.version);
+        let standing = self.0.iter().filter(|entry| entry.mark.is_some()).chain(reopening);
+        standing.map(|entry| (entry.by, entry.mark.unwrap_or(Mark::New), entry.version)).collect()
+    }
+
     /// When the latest was made, by its dispatcher's clock, or a little later.
     pub fn unix_s(&self) -> u32 {
         self.0.iter().map(|entry| entry.version).max().unwrap_or(0)

@@ -89,9 +89,19 @@ impl Statement {
             || known.is_some_and(|known| known.holders().any(|holder| holder == initials(&key)))
             || mark(&self.marks) == Mark::New
                 && (self.marks.holders().next().is_none() || known.map(mark) == Some(Mark::Closed));
+        (self.is_by_listed(plan) || is_harmless && plan.has_retired_desk(&key)) && self.is_authentic(word)
+    }
+
+    /// Its signer, if that is a former dispatcher who says that she has closed the word.
+    pub(crate) fn former_closer(&self, plan: &Plan, word: Name) -> Option<Initials> {
+        let key = self.key().filter(|key| !self.is_by_listed(plan) && plan.has_retired_desk(key))?;
+        let is_close = self.marks.only(initials(&key)).mark() == Mark::Closed;
+        (is_close && self.is_authentic(word)).then(|| initials(&key))
+    }
+
+    fn is_authentic(&self, word: Name) -> bool {
         let signature = Signature::from_components(self.signature[0], self.signature[1]);
-        (self.is_by_listed(plan) || is_harmless && plan.has_retired_desk(&key))
-            && VerifyingKey::from_bytes(&key)
-                .is_ok_and(|key| key.verify_strict(&text(word, &self.marks), &signature).is_ok())
+        let key = self.key().and_then(|key| VerifyingKey::from_bytes(&key).ok());
+        key.is_some_and(|key| key.verify_strict(&text(word, &self.marks), &signature).is_ok())
     }
 }

@@ -28,7 +28,7 @@ impl Alerter {
     }
 }
 
-fn text(key: &[u8; 32]) -> String {
+pub(crate) fn text(key: &[u8; 32]) -> String {
     format!("{}-{}", hex::encode(key), check_digits(key))
 }
 

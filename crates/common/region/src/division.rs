@@ -189,14 +189,20 @@ impl Dealer<'_> {
         let channel =
             |it: &Channel| Channel { members: it.members.iter().copied().map(local).collect(), ..it.clone() };
         let desks = map.desks.iter().filter(|desk| is_own(&desk.home));
+        let offices = map.post_offices.iter().filter(|it| is_own(&it.home));
         let is_elsewhere = |key| map.desks.iter().any(|desk| desk.key == key && !is_own(&desk.home));
         let (code, guests) = (self.codes[part], guests.iter().map(guest).collect());
+        let among = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(is_own).map(local));
+        let supplies = map.supplies.iter().map(|(supply, sites)| (supply.clone(), among(sites)));
         let region = Region {
             name: name.to_owned(),
+            supplies: supplies.filter(|it| !it.1.is_empty()).collect(),
+            vehicles: among(&map.vehicles),
             nodes: nodes.iter().map(|&node| map.node(node).clone()).collect(),
             links: links.iter().map(|(_, it)| link(it)).collect(),
             channels: channels.iter().map(|(_, it)| channel(it)).collect(),
             desks: desks.map(|desk| Desk { home: local(desk.home), ..desk.clone() }).collect(),
+            post_offices: offices.map(|it| Desk { home: local(it.home), ..it.clone() }).collect(),
             alerters: map.alerters.iter().filter(|it| !is_elsewhere(it.key)).cloned().collect(),
             treaties: Some(Treaties { code, refuge, counties: Vec::new(), guests }),
             ..map.clone()

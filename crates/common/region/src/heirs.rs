@@ -29,12 +29,16 @@ pub(crate) fn by_distance(
     mut is_wanted: impl FnMut(NodeId) -> bool,
 ) -> Vec<NodeId> {
     let kind = |node| plan.region.node(node).kind;
-    let is_fit =
-        |&node: &NodeId| kind(node) != NodeKind::Relay && plan.key(node).is_some() && is_wanted(node);
+    let is_fit = |&node: &NodeId| kind(node) != NodeKind::Relay && stays(plan, node) && is_wanted(node);
     let rank = |node| (kind(node) == NodeKind::Radio, squared_km(plan, home, node), node);
     let mut ranked: Vec<_> = plan.region.node_ids().filter(is_fit).map(rank).collect();
     ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
     ranked.into_iter().map(|(_, _, node)| node).collect()
+}
+
+/// Mail that waited on a vehicle would drive away from those who look for it.
+fn stays(plan: &Plan, node: NodeId) -> bool {
+    plan.key(node).is_some() && !plan.region.is_vehicle(node)
 }
 
 fn extend(heirs: &mut Vec<NodeId>, plan: &Plan) {
@@ -43,7 +47,7 @@ fn extend(heirs: &mut Vec<NodeId>, plan: &Plan) {
     let candidates = |members: &[NodeId]| {
         let is_fit = |&node: &NodeId| node != home && plan.region.node(node).kind == NodeKind::Gateway;
         let mut fit: Vec<_> =
-            members.iter().copied().filter(is_fit).filter(|&node| plan.key(node).is_some()).collect();
+            members.iter().copied().filter(is_fit).filter(|&node| stays(plan, node)).collect();
         let first = home.index() % fit.len().max(1);
         fit.rotate_left(first);
         fit
@@ -97,4 +101,26 @@ fn radio_hops(plan: &Plan, start: usize) -> Vec<u32> {
         }
     }
     hops
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{NodeId, Plan, Region, Survey};
+
+    #[test]
+    fn a_vehicle_is_no_heir_and_does_not_make_one_island_of_its_stops() {
+        let text = r#"
+            node = [
+                { name = "town", kind = "gateway", storage_mib = 64 },
+                { name = "valley", kind = "gateway", storage_mib = 64, x_km = 30 },
+                { name = "truck", kind = "gateway", storage_mib = 64, vehicle = true },
+            ]
+            link = [
+                { name = "a", a = "truck", b = "town", carrier = "wifi", rate_bps = 1000000 },
+                { name = "b", a = "truck", b = "valley", carrier = "wifi", rate_bps = 1000000 },
+            ]"#;
+        let plan = Plan::with_seeded_keys(Region::parse(text).unwrap(), 1).0;
+        assert_eq!((plan.heirs(NodeId(0)), plan.islands().len()), (&[0, 1].map(NodeId)[..], 3));
+        assert_eq!(Region::parse(&Survey::of_plan(&plan).to_toml()).unwrap().vehicles, [NodeId(2)]);
+    }
 }

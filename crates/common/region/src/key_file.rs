@@ -123,6 +123,11 @@ impl OperatorKey {
         format!("# The operator's secret key. Back it up, and never copy it to a node.\n{secrets}")
     }
 
+    pub fn to_deputys_toml(&self) -> String {
+        let secrets = self.secrets_toml(OPERATOR_VERSION);
+        format!("# A deputy's secret key, for `harbor terminal`. Keep this file private.\n{secrets}")
+    }
+
     fn secrets_toml(&self, version: u64) -> String {
         let [signing, gossip] = [self.signing.as_bytes(), &self.gossip].map(hex::encode);
         format!("version = {version}\nsigning = \"{signing}\"\ngossip = \"{gossip}\"\n")

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use crate::{Channel, ChannelId, Link, LinkId, NodeId};
+use crate::{Channel, ChannelId, Link, LinkId, NodeId, Radio};
 
 /// A link keeps its ends. Of several between the same two nodes, it is the one of its name, or else one of a new name.
 ///
@@ -41,7 +41,9 @@ pub fn same_channel(id: ChannelId, from: &[Channel], to: &[Channel]) -> Option<C
 /// Each channel of `new` on which a modem of this node could miss those that are still on `old`, and that one.
 /// For a part that has been split off, it is the whole under the part's name.
 pub fn retuned(node: NodeId, old: &[Channel], new: &[Channel]) -> impl Iterator<Item = (ChannelId, Channel)> {
-    let tuning = |it: &Channel| (it.name.clone(), it.rate_bps, it.frame_bytes, it.radio);
+    // Neighbours whose side turns differ still meet at home.
+    let tuning =
+        |it: &Channel| (it.name.clone(), it.rate_bps, it.frame_bytes, Radio { sides: None, ..it.radio });
     (0..).map(ChannelId).zip(new).filter_map(move |(id, channel)| {
         let earlier = match same_channel(id, new, old) {
             Some(same) => old[same.index()].clone(),

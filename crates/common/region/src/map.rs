@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Position, Radio, Site, Treaties};
+use crate::{Deputy, NodeId, Position, Radio, Site, Treaties};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -30,7 +30,8 @@ index_type! {
     ChannelId
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Each field is a section of the signed plan, and needs its line in `signed/sections.rs`.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Region {
     pub name: String,
     pub nodes: Vec<Node>,
@@ -38,14 +39,21 @@ pub struct Region {
     pub channels: Vec<Channel>,
     pub desks: Vec<Desk>,
     pub alerters: Vec<Alerter>,
+    pub notice_posters: Vec<crate::NoticePoster>,
+    /// Each is an app with a name and a home, as a desk is.
+    pub post_offices: Vec<Desk>,
+    pub deputies: Vec<Deputy>,
+    pub releases: crate::Releases,
+    /// Each with its sites, in order. Many have the same, so that keeps the plan small.
+    pub supplies: Vec<(crate::Supply, Vec<NodeId>)>,
+    /// The nodes that move from one Wi-Fi link to the next, in order.
+    pub vehicles: Vec<NodeId>,
     /// Where the grid's zero is on Earth, if that is known.
     pub origin: Option<Position>,
     /// Walk-up phones may call for help and read alerts, but not chat.
     pub bars_walk_up_chat: bool,
-    /// See [`Region::lifetime`]. A signed plan has it apart, as earlier versions had none.
-    #[serde(skip)]
+    /// See [`Region::lifetime`].
     pub lifetime_days: Option<u8>,
-    #[serde(skip)]
     pub treaties: Option<Treaties>,
 }
 
@@ -178,6 +186,13 @@ impl Region {
         names.find(|name| !taken.clone().any(|old| old == name)).expect("the numbers never run out")
     }
 
+    /// With no range stated, a channel carries at least as far as its members are apart.
+    pub fn reach_km(&self, channel: &Channel) -> f64 {
+        let live = || channel.members.iter().copied().filter(|&node| !self.node(node).revoked);
+        let distances = live().flat_map(|a| live().map(move |b| self.distance_km(a, b)));
+        channel.range_km.unwrap_or_else(|| distances.fold(0.0, f64::max))
+    }
+
     /// Whether two members of a channel are close enough to hear each other.
     pub fn in_range(&self, channel: &Channel, a: NodeId, b: NodeId) -> bool {
         channel.range_km.is_none_or(|range| self.distance_km(a, b) <= range)
@@ -215,8 +230,24 @@ impl Link {
         Self { name, a, b, medium, rate_bps, delay: Duration::from_millis(delay_ms), loss, window: None }
     }
 
+    /// Whether its bytes are paid for around the clock, so that it should be all but silent while it has no mail.
+    pub fn is_metered(&self) -> bool {
+        self.medium == Medium::Satellite && self.window.is_none()
+    }
+}
+
+impl Region {
+    pub fn is_vehicle(&self, node: NodeId) -> bool {
+        self.vehicles.contains(&node)
+    }
+
+    /// Whether the link is meant to be up all the time.
+    pub fn is_steady(&self, link: &Link) -> bool {
+        link.window.is_none() && !self.is_vehicle(link.a) && !self.is_vehicle(link.b)
+    }
+
     /// Whether the link is expected to outlast a fiber cut, and so joins its ends into one island.
-    pub fn is_lasting(&self) -> bool {
-        self.medium != Medium::Fiber && self.window.is_none()
+    pub fn is_lasting(&self, link: &Link) -> bool {
+        link.medium != Medium::Fiber && self.is_steady(link)
     }
 }

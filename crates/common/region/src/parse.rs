@@ -4,16 +4,22 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+use crate::deputy::{Deputy, MOST_DEPUTIES};
 use crate::input::{Fields, FileError, Names, Value};
+use crate::notice_poster::{MOST_NOTICE_POSTERS, NoticePoster};
 use crate::parse_radio::{channel, modem};
 use crate::{Alerter, MOST_COUNTIES, Position, Survey, Treaties, desk_key};
-use crate::{Band, Channel, ChannelId, Desk, Link, Medium, Node, NodeId, NodeKind, Region, Site, Window};
+use crate::{
+    Band, Channel, ChannelId, Desk, Link, Medium, Node, NodeId, NodeKind, Region, Site, Supply, Window,
+};
 
 /// Nodes, links and channels are numbered in 16 bits.
-const MOST_NUMBERED: usize = 65_000;
+pub(crate) const MOST_NUMBERED: usize = 65_000;
 const MOST_DESKS: usize = 1000;
 /// Each has a share of the air and of every node's store.
 const MOST_ALERTERS: usize = 100;
+/// Each tells all the others of every postcard.
+const MOST_POST_OFFICES: usize = 4;
 const LIFETIME_DAYS: RangeInclusive<u64> = 1..=30;
 /// Wider than any map grid's coordinates.
 pub(crate) const FARTHEST_KM: f64 = 100_000.0;
@@ -36,20 +42,33 @@ impl Region {
             "channel",
             "desk",
             "alerter",
+            "notice_poster",
+            "post_office",
+            "deputy",
+            "release_key",
+            "release_switch",
             "origin",
             "walk_up_chat",
+            "side_turns",
             "lifetime_days",
             "antenna_dbi",
             "cable_loss_db",
             "adaptive_power",
             "access_point",
+            "battery_wh",
+            "battery_type",
+            "panel_w",
+            "load_w",
+            "charge_from",
             "revoked_desks",
             "revoked_alerters",
             "code",
             "refuge",
             "county",
         ])?;
-        for list in ["node", "link", "channel", "desk", "alerter", "county"] {
+        for list in
+            ["node", "link", "channel", "desk", "alerter", "notice_poster", "post_office", "deputy", "county"]
+        {
             file.each(list, refuse_keys_of_the_top)?;
         }
         let node_names = names_in(file, "node", MOST_NUMBERED)?;
@@ -58,6 +77,9 @@ impl Region {
         names_in(file, "desk", MOST_DESKS)?;
         names_in(file, "county", MOST_COUNTIES)?;
         names_in(file, "alerter", MOST_ALERTERS)?;
+        names_in(file, "notice_poster", MOST_NOTICE_POSTERS)?;
+        names_in(file, "post_office", MOST_POST_OFFICES)?;
+        names_in(file, "deputy", MOST_DEPUTIES)?;
 
         let band = file.optional("band", |value| value.word(&Band::WORDS))?;
         let channels = file.each("channel", |table| channel(table, &node_names, band))?;
@@ -74,11 +96,19 @@ impl Region {
         if nodes.is_empty() {
             return Err(FileError::new("a region needs at least one [[node]]"));
         }
+        let moves = file.each("node", |table| table.fields()?.optional("vehicle", Value::flag))?;
         let region = Self {
+            vehicles: (0..).map(NodeId).zip(moves).filter(|it| it.1 == Some(true)).map(|it| it.0).collect(),
+            supplies: Supply::read_all(file)?,
             name: file.optional("name", Value::text)?.unwrap_or("region").to_owned(),
             links: file.each("link", |table| link(table, &node_names))?,
-            desks: file.each("desk", |table| desk(table, &node_names, &nodes))?,
+            desks: file.each("desk", |table| desk(table, "desk", &node_names, &nodes))?,
+            post_offices: file
+                .each("post_office", |table| desk(table, "post-office", &node_names, &nodes))?,
             alerters: file.each("alerter", alerter)?,
+            notice_posters: file.each("notice_poster", NoticePoster::read)?,
+            deputies: file.each("deputy", Deputy::read)?,
+            releases: crate::Releases::read(file)?,
             origin: file.optional("origin", |value| {
                 Position::parse(value.text()?).map_err(|cause| value.error(cause))
             })?,
@@ -97,7 +127,9 @@ impl Region {
 fn refuse_keys_of_the_top(table: &Value) -> Result<(), FileError> {
     let Ok(fields) = table.fields() else { return Ok(()) };
     fields.each("modem", refuse_keys_of_the_top)?;
-    for key in ["lifetime_days", "walk_up_chat", "revoked_desks", "revoked_alerters"] {
+    for key in
+        ["lifetime_days", "walk_up_chat", "side_turns", "revoked_desks", "revoked_alerters", "release_key"]
+    {
         if let Some(value) = fields.get(key) {
             return Err(value.error(format!("{key:?} belongs at the top of the file, above the first table")));
         }
@@ -149,6 +181,13 @@ fn node(
         "adaptive_power",
         "access_point",
         "storage_mib",
+        "battery_wh",
+        "battery_type",
+        "panel_w",
+        "load_w",
+        "charge_from",
+        "generator",
+        "vehicle",
         "revoked",
         "revocation",
         "county",
@@ -242,13 +281,13 @@ fn window(fields: Fields) -> Result<Option<Window>, FileError> {
     Ok(Some(Window { every, open, offset }))
 }
 
-fn desk(table: &Value, names: &Names, nodes: &[Node]) -> Result<Desk, FileError> {
+fn desk(table: &Value, role: &str, names: &Names, nodes: &[Node]) -> Result<Desk, FileError> {
     let fields = table.fields()?.only(&["name", "key", "home", "card"])?;
     let home = node_id(fields.require("home")?, names)?;
     if nodes[home.index()].kind == NodeKind::Relay {
         return Err(fields.require("home")?.expected("a gateway or radio node"));
     }
-    Ok(Desk { name: name(fields)?, key: desk_key::read(fields.require("key")?, "desk")?, home })
+    Ok(Desk { name: name(fields)?, key: desk_key::read(fields.require("key")?, role)?, home })
 }
 
 fn alerter(table: &Value) -> Result<Alerter, FileError> {

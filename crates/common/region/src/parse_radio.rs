@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::input::{Fields, FileError, Names, Value, quoted};
 use crate::parse::{FARTHEST_KM, host_and_port, name, node_id, share};
-use crate::{Band, Channel, ChannelId, Dialect, Modem, ModemKind, Port, Radio, Tuning, Wiring};
+use crate::{Band, Channel, ChannelId, Dialect, Modem, ModemKind, Port, Radio, Tuning, Wiring, parse_sides};
 
 /// A frame must hold its header and tag with room to spare.
 const FRAME_BYTES: std::ops::RangeInclusive<u64> = 32..=2048;
@@ -38,7 +38,7 @@ pub(crate) fn channel(table: &Value, nodes: &Names, band: Option<Band>) -> Resul
         "band",
         "slot_ms",
     ];
-    let fields = table.fields()?.only(&[&keys[..], &TUNING].concat())?;
+    let fields = table.fields()?.only(&[&keys[..], &TUNING, &parse_sides::KEYS].concat())?;
     let mut members = Vec::new();
     for item in fields.require("members")?.items() {
         let member = node_id(item, nodes)?;
@@ -51,7 +51,8 @@ pub(crate) fn channel(table: &Value, nodes: &Names, band: Option<Band>) -> Resul
         members.push(member);
     }
     let radio = radio(fields, band)?;
-    let (rate_bps, overhead, frame_bytes) = match (radio.modem, radio.tuning) {
+    let equipment = (radio.modem, radio.tuning);
+    let (rate_bps, overhead, frame_bytes) = match equipment {
         (Some(kind), Some(_)) => {
             refuse(fields, &["rate_bps", "overhead_ms"], "follows from the tuning, so leave it out")?;
             let most = kind.most_frame_bytes().map_or(*FRAME_BYTES.end(), |most| most as u64);
@@ -80,10 +81,11 @@ pub(crate) fn channel(table: &Value, nodes: &Names, band: Option<Band>) -> Resul
         members,
         radio,
     };
-    if let (Some(kind), Some(tuning)) = (radio.modem, radio.tuning) {
+    if let (Some(kind), Some(tuning)) = equipment {
         channel.equip(kind, Some(tuning));
         check_band(fields, &channel, &tuning)?;
     }
+    channel.radio.sides = parse_sides::sides(fields, &channel)?;
     Ok(channel)
 }
 
@@ -103,7 +105,8 @@ fn radio(fields: Fields, band: Option<Band>) -> Result<Radio, FileError> {
         Some(_) => {}
     }
     let slot = fields.optional("slot_ms", |value| value.number(1.0..=10_000.0))?;
-    Ok(Radio { modem, tuning, band, slot: slot.map(|ms| Duration::from_micros((ms * 1e3).round() as u64)) })
+    let slot = slot.map(|ms| Duration::from_micros((ms * 1e3).round() as u64));
+    Ok(Radio { modem, tuning, band, slot, sides: None })
 }
 
 fn tuning(fields: Fields) -> Result<Tuning, FileError> {

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::deputy::Added;
 use crate::map::index_type;
 use crate::{Link, NodeId, NodeKeys, PublicKey, Region, Succession, heirs};
 pub(crate) use dispatch::Dispatch;
@@ -31,6 +32,7 @@ pub struct Plan {
     pub(crate) dispatch: Dispatch,
     pub(crate) past: Past,
     pub(crate) former: Former,
+    pub(crate) added: Added,
     pub(crate) keys: Vec<Option<PublicKey>>,
     /// Worked out on first use, as a node asks about few homes.
     heirs: Vec<OnceLock<Box<[NodeId]>>>,
@@ -75,11 +77,11 @@ impl Plan {
         }
         let is_live = |node: NodeId| keys[node.index()].is_some();
         let (island_of, islands) =
-            region.components(|link| link.is_lasting() && is_live(link.a) && is_live(link.b));
+            region.components(|link| region.is_lasting(link) && is_live(link.a) && is_live(link.b));
         let island_of = island_of.into_iter().map(|island| IslandId(island as u16)).collect();
         let heirs = vec![OnceLock::new(); keys.len()];
-        let (succession, dispatch, past, former) = Default::default();
-        Self { region, serial: 0, succession, dispatch, past, former, keys, heirs, island_of, islands }
+        let (succession, dispatch, past, former, added) = Default::default();
+        Self { region, serial: 0, succession, dispatch, past, former, added, keys, heirs, island_of, islands }
     }
 
     /// This plan with another region and keys, and with no note of what that drops.
@@ -143,10 +145,19 @@ impl Plan {
     /// A home abroad stands for all of its county, which finds its heir, so only other counties' nodes come after it.
     pub fn first_heir(&self, home: NodeId, mut stands: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
         if home.is_abroad() {
-            return Some(home)
-                .filter(|&home| stands(home))
-                .or_else(|| self.region.heirs_abroad(home).into_iter().find(|&node| stands(node)));
+            return Some(home).filter(|&home| stands(home)).or_else(|| {
+                let heirs = self.region.heirs_abroad(home);
+                heirs.iter().copied().find(|&node| stands(node)).or_else(|| {
+                    // Its mail and its evacuees' notes still come to this county, and must meet at one node.
+                    let own = heirs.into_iter().find(|node| !node.is_abroad())?;
+                    self.first_heir_within(own, stands)
+                })
+            });
         }
+        self.first_heir_within(home, stands)
+    }
+
+    fn first_heir_within(&self, home: NodeId, mut stands: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
         let listed = Some(self.heirs(home)).filter(|heirs| !heirs.is_empty())?;
         let first = listed.iter().copied().find(|&node| stands(node));
         first.or_else(|| heirs::by_distance(self, home, &mut stands).first().copied()).or_else(|| {

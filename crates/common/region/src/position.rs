@@ -40,6 +40,13 @@ impl Position {
         Self { latitude, longitude }
     }
 
+    /// To about a millimetre, which a file can show and a grid can't tell.
+    pub fn rounded(self) -> Self {
+        let [latitude, longitude] =
+            [self.latitude, self.longitude].map(|degrees| (degrees * 1e8).round() / 1e8);
+        Self { latitude, longitude }
+    }
+
     pub fn km_to(self, other: Self) -> f64 {
         let [x_km, y_km] = other.on_grid(self);
         x_km.hypot(y_km)

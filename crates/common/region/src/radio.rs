@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Band, Channel, Dialect, Region};
+use crate::{Band, Channel, Dialect, Region, Sides};
 
 /// What all of a channel's members must agree on. Anything may be unstated.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Radio {
     pub modem: Option<ModemKind>,
     pub tuning: Option<Tuning>,
     pub band: Option<Band>,
     /// In place of the slot that follows from the modem, for hardware that proves slower.
     pub slot: Option<Duration>,
+    /// A plan has these in a section of their own. Read them by [`Channel::sides`].
+    #[serde(skip)]
+    pub sides: Option<Sides>,
 }
 
 /// The plan holds a kind as its place here.
@@ -28,6 +31,8 @@ pub enum ModemKind {
     RNode,
     MeshCore,
     Sx1262,
+    /// Plain KISS, and a question of its own for what it has yet to send.
+    Direwolf,
 }
 
 /// LoRa settings. The header is always explicit, and the CRC on.
@@ -59,10 +64,11 @@ impl Radio {
 }
 
 impl ModemKind {
-    pub const WORDS: [(&str, Self); 6] = [
+    pub const WORDS: [(&str, Self); 7] = [
         ("sx1262", Self::Sx1262),
         ("meshcore", Self::MeshCore),
         ("rnode", Self::RNode),
+        ("direwolf", Self::Direwolf),
         ("kiss", Self::Kiss),
         ("kiss-ackmode", Self::KissAckmode),
         ("ideal", Self::Ideal),
@@ -70,6 +76,11 @@ impl ModemKind {
 
     pub fn word(self) -> &'static str {
         crate::word_for(&Self::WORDS, self)
+    }
+
+    /// Whether it is a TNC that never says when a frame has ended.
+    pub fn is_plain_tnc(self) -> bool {
+        matches!(self, Self::Kiss | Self::Direwolf)
     }
 
     /// Whether the host tunes it.
@@ -151,6 +162,11 @@ impl Tuning {
         Duration::from_nanos((1_000_000_000 << self.spreading_factor) / u64::from(self.bandwidth_hz))
     }
 
+    /// The ratio of signal to noise at which half of its frames are lost: -10 dB at SF8, and 2.5 dB for each factor.
+    pub fn needed_snr_db(&self) -> f32 {
+        10.0 - 2.5 * f32::from(self.spreading_factor)
+    }
+
     /// Whether symbols are so long that each carries two bits fewer.
     pub fn is_low_rate(&self) -> bool {
         self.symbol() >= Duration::from_millis(16)
@@ -228,8 +244,10 @@ impl Channel {
         self.airtime_rule().of(frame_bytes)
     }
 
-    /// Gives it modems of this kind. The rate, overhead and frame size then follow from the tuning.
+    /// Gives it modems of this kind. The rate, overhead and frame size then follow from the tuning. Side turns were lawful
+    /// only beside the tuning that it had.
     pub fn equip(&mut self, kind: ModemKind, tuning: Option<Tuning>) {
+        self.radio.sides.take_if(|_| self.radio.tuning != tuning || !kind.retunes());
         (self.radio.modem, self.radio.tuning) = (Some(kind), tuning);
         self.frame_bytes = self.frame_bytes.min(kind.most_frame_bytes().unwrap_or(usize::MAX));
         if let Some(tuning) = self.lora() {
@@ -243,7 +261,7 @@ impl Region {
     pub fn equip(&mut self, kind: ModemKind) {
         self.nodes.iter_mut().for_each(|node| node.site.modems.clear());
         for channel in &mut self.channels {
-            channel.radio.band = Some(Band::Other);
+            (channel.radio.band, channel.radio.sides) = (Some(Band::Other), None);
             channel.equip(kind, kind.is_lora().then_some(Tuning::LAB));
         }
     }

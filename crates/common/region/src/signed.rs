@@ -1,27 +1,24 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
-//! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, any
-//! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls, any bridges to those of
-//! earlier operators' keys, any lifetime and treaties and anything [`Former`], and then the operator's Ed25519 signature over all of that.
+//! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since and of the
+//! [`sections`], and then the operator's Ed25519 signature over all of that. [Deputies' additions](crate::deputy) may follow.
 
-use std::collections::BTreeSet;
+mod earlier;
+mod sections;
+
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use ed25519_dalek::{Signature, Signer, SigningKey};
-use serde::Deserialize;
+use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, SigningKey};
+use serde::Serialize;
 
-use crate::plan::{Dispatch, Former, Past};
-use crate::{Channel, FileError, Link, Node, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
+use self::sections::{Contents, Section};
+use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession};
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
-/// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
-/// the [`Past`], and version 5 its revocations, the lifetime and treaties. All are read.
-const VERSION: u8 = 5;
-const VERSION_WITHOUT_REVOCATIONS: u8 = 4;
-/// That last part has a version of its own. Release 0.5.0 passes over it, and so goes on taking plans and their alerters.
-const FORMER_VERSION: u8 = 1;
+/// All the [`earlier`] ones are read too.
+pub const VERSION: u8 = 6;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
 
@@ -55,6 +52,14 @@ pub enum PlanError {
     Retired(String),
     #[error("it was signed from a folder that lacked an earlier plan, and may undo what that one revoked")]
     Behind,
+    #[error("a deputy's addition is not allowed: {0}")]
+    Addition(String),
+    #[error("the key of the deputy {0:?} has lapsed")]
+    Lapsed(String),
+    #[error(
+        "it lacks the link {0:?}, which a deputy has added; `harbor region recover` takes that in from a node's plan"
+    )]
+    Unheeded(String),
 }
 
 impl OperatorId {
@@ -92,66 +97,53 @@ impl OperatorKey {
 
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
-        let header = |version| [&MAGIC[..], &[version], &founder.unwrap_or(self.id()).0].concat();
-        let Region { lifetime_days, treaties, .. } = &plan.region;
-        let former = Some(&plan.former).filter(|&former| *former != Former::default());
-        let extras = (lifetime_days.is_some() || treaties.is_some() || former.is_some())
-            .then_some((lifetime_days, treaties));
-        let header = match plan.past.revocations.is_empty() && extras.is_none() {
-            true => postcard::to_extend(handovers, header(VERSION_WITHOUT_REVOCATIONS)),
-            false => postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION)),
-        };
-        let dispatch = self.dispatch_for(plan);
-        let body = (plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
-        let encoded = header.and_then(|header| match extras {
-            None if dispatch.bridges.is_empty() => postcard::to_extend(&body, header),
-            None => postcard::to_extend(&(body, &dispatch.bridges), header),
-            Some(extras) => postcard::to_extend(&(body, &dispatch.bridges, extras), header),
-        });
-        let encoded = encoded.and_then(|bytes| match former {
-            Some(it) => postcard::to_extend(&(FORMER_VERSION, it), bytes),
-            None => Ok(bytes),
-        });
-        let mut bytes = encoded.expect("a plan holds only types that postcard encodes");
+        let sections = sections::write(plan, self.dispatch_for(plan));
+        let founder = founder.unwrap_or(self.id()).0;
+        let mut bytes = [&MAGIC[..], &[VERSION], &founder, &encode(&(handovers, sections))].concat();
         bytes.extend(self.signing.sign(&bytes).to_bytes());
         bytes
     }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("a plan holds only types that postcard encodes")
 }
 
 /// A plan whose signature holds, and whose region is yet to be decoded.
 struct Verified<'a> {
     version: u8,
     succession: Succession,
-    revocations: BTreeSet<(NodeId, Option<u32>)>,
     body: &'a [u8],
+    additions: &'a [u8],
 }
 
 impl<'a> Verified<'a> {
     fn of(bytes: &'a [u8], founder: &OperatorId) -> Result<Self, PlanError> {
-        let (signed, signature) = bytes.split_last_chunk().ok_or(PlanError::NotAPlan)?;
-        let (version, _, body) = split_header(signed)?;
+        let (version, _, body) = split_header(bytes)?;
         let (handovers, body) = match version {
             1 | 2 => (Vec::new(), body),
             _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Signature)?,
         };
-        let succession = Succession::check(*founder, handovers)?;
-        succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
-        let (revocations, body) = match version {
-            ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
-            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
+        let after_body = match version {
+            VERSION => postcard::take_from_bytes::<Vec<Section>>(body).ok().map(|(_, rest)| rest),
+            _ => body.last_chunk::<SIGNATURE_LENGTH>().map(|last| &last[..]),
         };
-        Ok(Self { version, succession, revocations, body })
+        let after_body = after_body.ok_or(PlanError::Signature)?;
+        let (signature, additions) = after_body.split_first_chunk().ok_or(PlanError::Signature)?;
+        let succession = Succession::check(*founder, handovers)?;
+        let signed = &bytes[..bytes.len() - after_body.len()];
+        succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
+        Ok(Self { version, succession, body: &body[..body.len() - after_body.len()], additions })
     }
-}
 
-/// Is read as a node is, and takes no room.
-#[derive(Deserialize)]
-#[serde(from = "Node")]
-struct SkippedNode;
-
-impl From<Node> for SkippedNode {
-    fn from(_: Node) -> Self {
-        Self
+    /// An earlier version has no sections, and is read whole.
+    fn read(&self, is_wanted: impl Fn(u8) -> bool) -> Result<Contents, PlanError> {
+        let wanted = |all: Vec<Section<'a>>| all.into_iter().filter(|&(tag, _)| is_wanted(tag));
+        match self.version {
+            VERSION => postcard::from_bytes(self.body).map(wanted).and_then(sections::read),
+            version => earlier::read(version, self.body),
+        }
+        .map_err(|_| PlanError::Malformed)
     }
 }
 
@@ -171,27 +163,9 @@ impl Plan {
 
     /// `founder` is the region's first key. Signatures are checked before the region is decoded.
     pub fn open(bytes: &[u8], founder: &OperatorId) -> Result<Self, PlanError> {
-        let Verified { version, succession, revocations, body } = Verified::of(bytes, founder)?;
-        let mut former = Former::default();
-        let with_defaults = |old| (old, Past::default(), Dispatch::default());
-        let ((serial, region, keys), past, dispatch) = match version {
-            1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
-            2 => old_versions::read::<Channel>(body).map(with_defaults),
-            3 => postcard::from_bytes(body).map(|(old, dispatch)| (old, Past::default(), dispatch)),
-            _ => postcard::take_from_bytes(body).and_then(|((old, past, dispatch), rest)| {
-                let (bridges, rest) =
-                    if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
-                let (serial, region, keys): (_, Region, _) = old;
-                let ((lifetime_days, treaties), rest) =
-                    if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
-                if let [FORMER_VERSION, rest @ ..] = rest {
-                    former = postcard::from_bytes(rest)?;
-                }
-                let region = Region { lifetime_days, treaties, ..region };
-                Ok(((serial, region, keys), past, Dispatch::with_bridges(dispatch, bridges)))
-            }),
-        }
-        .map_err(|_| PlanError::Malformed)?;
+        let verified = Verified::of(bytes, founder)?;
+        let Contents { serial, region, keys, past, dispatch, former } = verified.read(|_| true)?;
+        let succession = verified.succession;
         let is_sound = keys.len() == region.nodes.len()
             && names_only_its_own_nodes(&region)
             && region.check_treaties().is_ok();
@@ -200,19 +174,19 @@ impl Plan {
         }
         let mut plan = Self::new(region, keys);
         (plan.serial, plan.succession, plan.past, plan.dispatch) = (serial, succession, past, dispatch);
-        (plan.past.revocations, plan.former) = (revocations, former);
-        Ok(plan)
+        plan.former = former;
+        plan.with_additions(bytes, verified.additions)
     }
 
     /// Only a plan's serial and channels, which take a small part of its memory.
     pub fn open_channels(bytes: &[u8], founder: &OperatorId) -> Result<(u64, Vec<Channel>), PlanError> {
-        let Verified { version, body, .. } = Verified::of(bytes, founder)?;
-        if version == 1 {
+        let is_wanted = |tag| [sections::SERIAL, sections::CHANNELS].contains(&tag);
+        let verified = Verified::of(bytes, founder)?;
+        if !verified.additions.is_empty() {
             return Self::open(bytes, founder).map(|plan| (plan.serial, plan.region.channels));
         }
-        let (serial, .., channels): (u64, &str, Vec<SkippedNode>, Vec<Link>, _) =
-            postcard::from_bytes(body).map_err(|_| PlanError::Malformed)?;
-        Ok((serial, channels))
+        let contents = verified.read(is_wanted)?;
+        Ok((contents.serial, contents.region.channels))
     }
 
     /// Whether this plan is newer than `current`, and not by a key that `current` has done away with.
@@ -228,6 +202,20 @@ impl Plan {
     /// plan those whose keys it has retired, as two folders may have given one number to two nodes.
     pub fn succeeds(&self, current: &Self) -> Result<(), PlanError> {
         self.outranks(current)?;
+        if self.operators_serial() < current.operators_serial() {
+            return Err(PlanError::Stale {
+                offered: self.operators_serial(),
+                current: current.operators_serial(),
+            });
+        }
+        if let Some(operators) = current.without_additions() {
+            self.heeds_additions_of(current)?;
+            return self.succeeds(&operators);
+        }
+        // It only adds to `current`, which may be of a format that kept no account.
+        if self.operators_serial() == current.serial {
+            return self.keeps_nodes_of(current);
+        }
         let has_new_key = !self.succession.serials().contains(&current.serial)
             && self.succession.operator() != current.succession.operator();
         let is_free = has_new_key && !self.accounts_for(current);
@@ -270,6 +258,6 @@ fn split_header(bytes: &[u8]) -> Result<(u8, OperatorId, &[u8]), PlanError> {
 fn names_only_its_own_nodes(region: &Region) -> bool {
     let ends = region.links.iter().flat_map(|link| [link.a, link.b]);
     let members = region.channels.iter().flat_map(|channel| channel.members.iter().copied());
-    let homes = region.desks.iter().map(|desk| desk.home);
+    let homes = region.desks.iter().chain(&region.post_offices).map(|desk| desk.home);
     ends.chain(members).chain(homes).all(|node| node.index() < region.nodes.len())
 }

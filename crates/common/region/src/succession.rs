@@ -139,7 +139,7 @@ impl Succession {
 impl Plan {
     /// In Unix time, by the operator's clock. A serial counts from that second.
     pub fn signed_at(&self) -> Duration {
-        Duration::from_secs(self.serial.saturating_sub(self.succession.serials().start))
+        Duration::from_secs(self.operators_serial().saturating_sub(self.succession.serials().start))
     }
 }
 

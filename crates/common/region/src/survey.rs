@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use crate::input::{self, Fields, FileError, Value};
-use crate::{Antenna, Axis, Position, Premises, Region, Role, desk_key};
+use crate::{
+    Antenna, Axis, Link, Medium, NodeId, NodeKind, Plan, Position, Premises, Region, Role, desk_key,
+};
 
 /// Room for the most nodes and links that a region may have, with comments.
 pub const LARGEST_REGION_MIB: u64 = 32;
@@ -27,6 +29,8 @@ pub struct Survey {
     pub revoked: Vec<(Role, [u8; 32])>,
     /// In a scenario, who runs each node. Empty if one operator runs them all.
     pub counties: Vec<String>,
+    /// Whether `sign` and `design` give side turns to the channels that state none.
+    pub side_turns: Option<bool>,
 }
 
 pub(crate) const REVOKED_LISTS: [(&str, Role); 2] =
@@ -49,7 +53,8 @@ impl Survey {
         let root = Value::from_toml(&text)?;
         let region = Region::read(&root)?;
         let (file, mut positions) = (root.fields()?, Vec::new());
-        let is_on_earth = file.each("node", |table| position(table.fields()?))?.iter().any(Option::is_some);
+        let any_place = file.each("node", |table| position(table.fields()?))?.into_iter().flatten().next();
+        let is_on_earth = any_place.is_some();
         if let Some(origin) = file.get("origin").filter(|_| is_on_earth) {
             return Err(origin.error(
                 "\"origin\" is for a flat grid, and these nodes have \"latitude\" and \"longitude\"",
@@ -60,14 +65,23 @@ impl Survey {
             if is_on_earth {
                 let complaint =
                     || fields.error("\"latitude\" and \"longitude\" are missing, and other nodes have them");
-                let position = position(fields)?.ok_or_else(complaint)?;
-                positions.push(position);
-                position
-                    .check_near(positions[0], &region.nodes[0].name)
-                    .map_err(|cause| fields.error(cause))?;
+                // A rented server has no place that matters.
+                let assumed = any_place.filter(|_| may_be_anywhere(&region, NodeId::at(positions.len())));
+                positions.push(position(fields)?.or(assumed).ok_or_else(complaint)?);
             }
             fields.optional("residents", |value| Ok(value.whole(0..=MOST_RESIDENTS.into())? as u32))
         })?;
+        if is_on_earth {
+            let (first, mut nodes) = (anchor(&region, &positions), region.node_ids());
+            file.each("node", |table| {
+                let Some(node) = nodes.next() else { return Ok(()) };
+                let near =
+                    positions[node.index()].check_near(positions[first.index()], &region.node(first).name);
+                near.or_else(
+                    |cause| if may_be_anywhere(&region, node) { Ok(()) } else { Err(table.error(cause)) },
+                )
+            })?;
+        }
         Antenna::read(file, file)?;
         let premises = file.each("node", |table| Premises::read(table.fields()?, file))?;
         let mut revoked = Vec::new();
@@ -94,18 +108,33 @@ impl Survey {
             Ok(county.text()?.trim().to_owned())
         };
         let counties = if is_divided { file.each("node", county)? } else { Vec::new() };
-        Ok(Self { counties, premises, cards, revoked, ..Self::new(region, positions, residents) })
+        let side_turns = file.optional("side_turns", Value::flag)?;
+        Ok(Self { counties, premises, cards, revoked, side_turns, ..Self::new(region, positions, residents) })
     }
 
-    /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed.
+    /// All of a region file that its plan holds. It has latitudes and longitudes if those give the plan's own grid.
+    pub fn of_plan(plan: &Plan) -> Self {
+        let flat = Self::from(plan.region.clone());
+        let Some(origin) = plan.region.origin else { return flat };
+        let at = |place_km| if place_km == [0.0; 2] { origin } else { origin.at(place_km).rounded() };
+        let positions = plan.region.nodes.iter().map(|node| at([node.x_km, node.y_km])).collect();
+        let on_earth = Self::new(plan.region.clone(), positions, flat.residents.clone());
+        if Region::parse(&on_earth.to_toml()).is_ok_and(|read| read == plan.region) { on_earth } else { flat }
+    }
+
+    /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed. A far relay is passed over.
     pub fn new(mut region: Region, positions: Vec<Position>, residents: Vec<Option<u32>>) -> Self {
-        region.origin = positions.first().copied().or(region.origin);
-        for (node, position) in region.nodes.iter_mut().zip(&positions) {
-            [node.x_km, node.y_km] = position.on_grid(positions[0]);
+        if !positions.is_empty() {
+            let origin = positions[anchor(&region, &positions).index()];
+            region.origin = Some(origin);
+            for (node, position) in region.nodes.iter_mut().zip(&positions) {
+                [node.x_km, node.y_km] = position.on_grid(origin);
+            }
         }
         let premises = vec![Premises::default(); region.nodes.len()];
         Self {
             premises,
+            side_turns: None,
             region,
             positions,
             residents,
@@ -114,6 +143,22 @@ impl Survey {
             counties: Vec::new(),
         }
     }
+}
+
+/// A relay that is dialled by its address, and has no radio or Wi-Fi, may be a server in another part of the world.
+fn may_be_anywhere(region: &Region, node: NodeId) -> bool {
+    let is_wifi = |link: &Link| link.medium == Medium::Wifi && [link.a, link.b].contains(&node);
+    region.node(node).kind == NodeKind::Relay
+        && region.node(node).site.address.is_some()
+        && !region.links.iter().any(is_wifi)
+        && region.channels.iter().all(|channel| !channel.members.contains(&node))
+}
+
+/// The first node that is not a far relay.
+fn anchor(region: &Region, positions: &[Position]) -> NodeId {
+    let local = region.node_ids().find(|&node| !may_be_anywhere(region, node)).unwrap_or(NodeId(0));
+    let is_near = |node: &NodeId| positions[node.index()].check_near(positions[local.index()], "").is_ok();
+    region.node_ids().find(is_near).unwrap_or(local)
 }
 
 fn position(fields: Fields) -> Result<Option<Position>, FileError> {
@@ -127,4 +172,23 @@ fn position(fields: Fields) -> Result<Option<Position>, FileError> {
     }
     let read = |axis: Axis| axis.read(fields.require(axis.word())?);
     Ok(Some(Position { latitude: read(Axis::Latitude)?, longitude: read(Axis::Longitude)? }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_relay_that_is_dialled_may_leave_its_place_out() {
+        let places = ["relay", "gateway"].map(|kind| {
+            let text = format!(
+                r#"node = [
+                    {{ name = "rented", kind = "{kind}", storage_mib = 64, address = "192.0.2.1:4556" }},
+                    {{ name = "hall", kind = "gateway", storage_mib = 64, latitude = 41.5, longitude = -70.6 }},
+                ]"#
+            );
+            Survey::parse(&text).map(|survey| survey.positions[0].latitude).ok()
+        });
+        assert_eq!(places, [Some(41.5), None]);
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use toml::Value;
 
 use crate::survey::REVOKED_LISTS;
-use crate::{Antenna, Permit, Position, Premises, Survey};
+use crate::{Antenna, Apart, Permit, Position, Premises, Sides, Survey};
 use crate::{Band, Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region, Tuning};
 
 /// The word for a meaning, in a table of words that has one for each.
@@ -32,7 +32,12 @@ impl Survey {
         if region.bars_walk_up_chat {
             out.put("walk_up_chat", false);
         }
+        self.side_turns.inspect(|&is_on| out.put("side_turns", is_on));
         region.lifetime_days.inspect(|&days| out.put("lifetime_days", days));
+        region.releases.key.inspect(|key| out.put("release_key", crate::Releases::key_text(key)));
+        if !region.releases.switch.is_empty() {
+            out.put("release_switch", hex::encode(&region.releases.switch));
+        }
         for (list, role) in REVOKED_LISTS {
             let keys =
                 Vec::from_iter(self.revoked.iter().filter(|it| it.0 == role).map(|it| hex::encode(it.1)));
@@ -51,6 +56,10 @@ impl Survey {
             let mut premises = self.premises[index];
             premises.antenna.take_if(|_| common.is_some());
             out.node(node, self.positions.get(index), self.residents[index], premises);
+            region.supply(NodeId::at(index)).into_iter().for_each(|supply| out.supply(supply));
+            if region.is_vehicle(NodeId::at(index)) {
+                out.put("vehicle", true);
+            }
             self.counties.get(index).inspect(|county| out.put("county", county.as_str()));
             if let Some(guest) = region.guest(NodeId::at(index)) {
                 out.put("guest", guest.name.to_text());
@@ -60,8 +69,9 @@ impl Survey {
         }
         region.links.iter().for_each(|link| out.link(link));
         region.channels.iter().for_each(|channel| out.channel(channel));
-        for desk in &region.desks {
-            out.table("desk");
+        let desks = region.desks.iter().map(|it| ("desk", it));
+        for (table, desk) in desks.chain(region.post_offices.iter().map(|it| ("post_office", it))) {
+            out.table(table);
             out.put("name", &*desk.name);
             out.put("key", desk.key_text());
             out.put("home", out.name_of(desk.home));
@@ -72,6 +82,18 @@ impl Survey {
             out.put("name", &*alerter.name);
             out.put("key", alerter.key_text());
             self.cards.get(&alerter.key).inspect(|card| out.put("card", card.as_str()));
+        }
+        for poster in &region.notice_posters {
+            out.table("notice_poster");
+            out.put("name", &*poster.name);
+            out.put("place", &*poster.place);
+            out.put("key", poster.key_text());
+        }
+        for deputy in &region.deputies {
+            out.table("deputy");
+            out.put("name", &*deputy.name);
+            out.put("key", deputy.key_text());
+            out.number("until_s", deputy.until_s as f64);
         }
         for county in region.counties() {
             out.table("county");
@@ -161,6 +183,18 @@ impl<'a> Writer<'a> {
         }
     }
 
+    fn supply(&mut self, supply: &crate::Supply) {
+        for (key, number) in
+            [("battery_wh", supply.battery_wh), ("panel_w", supply.panel_w), ("load_w", supply.load_w)]
+        {
+            number.into_iter().for_each(|number| self.number(key, number));
+        }
+        if let Some(chemistry) = supply.chemistry {
+            self.put("battery_type", word_for(&crate::supply::CHEMISTRIES, chemistry));
+        }
+        supply.meter.iter().for_each(|path| self.put("charge_from", path.as_str()));
+    }
+
     fn modem(&mut self, modem: &Modem) {
         self.table("node.modem");
         self.put("channel", &*self.region.channels[modem.channel.index()].name);
@@ -192,6 +226,18 @@ impl<'a> Writer<'a> {
         self.put("spreading_factor", tuning.spreading_factor);
         self.put("coding_rate", tuning.coding_rate);
         self.put("power_dbm", tuning.power_dbm);
+    }
+
+    fn sides(&mut self, sides: &Sides) {
+        self.put("quickest_spreading_factor", sides.quickest_factor);
+        if !sides.frequencies_hz.is_empty() {
+            self.put("side_frequencies_hz", sides.frequencies_hz.clone());
+        }
+        if let Some(Apart { band, power_dbm, duty }) = sides.apart {
+            self.put("side_band", word_for(&Band::WORDS, band));
+            self.put("side_power_dbm", power_dbm);
+            self.put("side_duty", duty);
+        }
     }
 
     fn link(&mut self, link: &Link) {
@@ -228,6 +274,7 @@ impl<'a> Writer<'a> {
             self.put("rate_bps", channel.rate_bps);
             self.milliseconds("overhead_ms", channel.overhead);
         }
+        channel.sides().into_iter().for_each(|sides| self.sides(sides));
         self.number("frame_bytes", channel.frame_bytes as f64);
         self.put("loss", channel.loss);
         self.put("burst", channel.burst);

@@ -137,3 +137,31 @@ fn a_hat_may_be_on_another_gpio_chip() {
     let error = Region::parse(&TUNED.to_lowercase().replace("waveshare", "waveshare@4")).unwrap_err();
     assert!(error.to_string().contains("such as /dev/gpiochip4"), "{error}");
 }
+
+#[test]
+fn side_turns_are_held_to_the_band_and_written_back() {
+    let read = |sides: &str| {
+        Region::parse(&format!(
+            "band = 'eu868'\nnode = [{{ name = 'a', kind = 'radio', storage_mib = 1 }}]\n[[channel]]\nname = 'c'\n\
+             members = ['a']\nmodem = 'sx1262'\nfrequency_hz = 869_525_000\nbandwidth_hz = 125_000\n\
+             spreading_factor = 8\ncoding_rate = 5\npower_dbm = 22\nduty = 0.1\n{sides}"
+        ))
+    };
+    let lawful = "side_power_dbm = 14\nside_duty = 0.01\nside_frequencies_hz";
+    let region =
+        read(&format!("{lawful} = [865_300_000, 867_800_000]\nquickest_spreading_factor = 6")).unwrap();
+    assert_eq!(region.channels[0].aside().map(|aside| aside.allowance().as_secs()), Some(36));
+    assert_eq!(Region::parse(&region.to_toml()).unwrap(), region);
+    for (sides, cause) in [
+        ("side_frequencies_hz = [866_000_000]", "\"side_power_dbm\" must be at most 14"),
+        ("side_frequencies_hz = [866_000_000]\nside_power_dbm = 14", "\"side_duty\" must be at most 0.01"),
+        (&format!("{lawful} = [866_000_000, 868_300_000]"), "must all lie in one sub-band"),
+        (&format!("{lawful} = [866_000_000, 866_100_000]"), "overlaps 866000000"),
+        (&format!("{lawful} = [868_650_000]"), "it must lie within one of"),
+        ("side_duty = 0.1", "only for side frequencies in another sub-band"),
+        ("quickest_spreading_factor = 9", "from 5 to 8"),
+    ] {
+        let error = read(sides).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

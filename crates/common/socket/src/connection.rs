@@ -26,6 +26,8 @@ pub struct Connection<T: Speech, P> {
     pub pipe: P,
     /// Reads nothing while the link is backed up. If both ends did so, they could wait for each other.
     pub pushes_back: bool,
+    /// Reads nothing while this is set, as its owner has no room.
+    pub is_full: bool,
     started: tokio::time::Instant,
     timer: Pin<Box<Sleep>>,
 }
@@ -40,7 +42,14 @@ impl<T: Speech, P: Pipe> Connection<T, P> {
     /// The link must have been made just now, at [`Instant::ZERO`].
     pub fn new(link: Link<T>, pipe: P) -> Self {
         let started = tokio::time::Instant::now();
-        Self { link, pipe, pushes_back: false, started, timer: Box::pin(tokio::time::sleep_until(started)) }
+        Self {
+            link,
+            pipe,
+            pushes_back: false,
+            is_full: false,
+            started,
+            timer: Box::pin(tokio::time::sleep_until(started)),
+        }
     }
 
     /// Safe to cancel.
@@ -128,7 +137,7 @@ impl<T: Speech, P: Pipe> Connection<T, P> {
 
     /// Gives the link one record, or else its timeout.
     fn poll_input(&mut self, context: &mut Context) -> Poll<Result<(), SocketError>> {
-        if !(self.pushes_back && self.link.is_backed_up())
+        if !(self.is_full || self.pushes_back && self.link.is_backed_up())
             && let Poll::Ready(record) = self.pipe.poll_next_unpin(context)
         {
             let (record, now) = (record.ok_or(SocketError::Closed)??, self.now());

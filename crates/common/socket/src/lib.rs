@@ -9,7 +9,7 @@ use harbor_applink::LinkError;
 use tokio_tungstenite::tungstenite;
 
 pub use connection::{Connection, Pipe, fresh_seed};
-pub use websocket::{AppConnection, HANDSHAKE_TIMEOUT, WebSocket, connect, limits, open, tune};
+pub use websocket::{AppConnection, HANDSHAKE_TIMEOUT, WebSocket, connect, greet, limits, open, tune};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SocketError {

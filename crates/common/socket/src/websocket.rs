@@ -45,17 +45,18 @@ pub async fn open(address: &str) -> Result<WebSocket, SocketError> {
 
 /// Connects to `HOST:PORT`, and returns once whoever answers has proved to be a node of the plan.
 pub async fn connect(address: &str, plan: Arc<Plan>) -> Result<(AppConnection, Gateway), SocketError> {
-    let handshake = async {
-        let socket = open(address).await?;
-        let mut connection = Connection::new(AppEnd::dial(Instant::ZERO, fresh_seed()?, plan), socket);
-        match connection.next().await {
-            Ok(Event::Opened(gateway)) => Ok((connection, gateway)),
-            Ok(_) => Err(LinkError::Malformed.into()),
-            Err(SocketError::Closed) => Err(SocketError::Rebuffed),
-            Err(error) => Err(error),
-        }
-    };
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, async { greet(open(address).await?, plan).await }).await?
+}
+
+/// The same on a pipe that is open, with no limit of its own.
+pub async fn greet(socket: WebSocket, plan: Arc<Plan>) -> Result<(AppConnection, Gateway), SocketError> {
+    let mut connection = Connection::new(AppEnd::dial(Instant::ZERO, fresh_seed()?, plan), socket);
+    match connection.next().await {
+        Ok(Event::Opened(gateway)) => Ok((connection, gateway)),
+        Ok(_) => Err(LinkError::Malformed.into()),
+        Err(SocketError::Closed) => Err(SocketError::Rebuffed),
+        Err(error) => Err(error),
+    }
 }
 
 pub fn limits() -> WebSocketConfig {

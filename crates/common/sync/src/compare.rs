@@ -29,7 +29,15 @@ pub struct Prints<Name>(Vec<(Name, u64)>);
 
 impl<Name: Copy + Ord + Serialize> Prints<Name> {
     pub fn of(table: &impl Table<Name>) -> Self {
-        let mut rows = table.prints();
+        Self::sorted(table.prints())
+    }
+
+    /// Enough of a table for the differences from one list.
+    pub fn beside(list: &List<Name>, table: &impl Table<Name>) -> Self {
+        Self::sorted(table.prints_between(list.from, list.before))
+    }
+
+    fn sorted(mut rows: Vec<(Name, u64)>) -> Self {
         rows.sort_unstable();
         Self(rows)
     }

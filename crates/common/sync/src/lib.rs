@@ -25,6 +25,11 @@ pub trait Table<Name> {
     /// Each row's name and a hash of its value, in any order. It is asked for only when two replicas compare.
     fn prints(&self) -> Vec<(Name, u64)>;
 
+    /// Those from one name up to another, and perhaps more. A large table should not work out all for each list.
+    fn prints_between(&self, _from: Option<Name>, _before: Option<Name>) -> Vec<(Name, u64)> {
+        self.prints()
+    }
+
     /// `None` tells the peer that there is no such row here.
     fn value(&mut self, name: Name) -> Option<Bytes>;
 }

@@ -1,6 +1,5 @@
 //! What one replica owes another, and what is under way.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -30,6 +29,8 @@ pub struct Peer<Name> {
     /// If a digest is owed: whether it opens the meeting.
     digest: Option<bool>,
     has_met: bool,
+    /// While this is set no comparison begins, as its owner is about to end most differences in a cheaper way.
+    pub puts_meeting_off: bool,
     lists: VecDeque<List<Name>>,
     changed: Changed<Name>,
     /// Those of them that are owed only as this side lacks them. Such a row is not sent back if it comes meanwhile.
@@ -37,8 +38,6 @@ pub struct Peer<Name> {
     /// The latest batch of each row that is not yet acknowledged.
     sent: BTreeMap<Name, u64>,
     under_way: BTreeMap<u64, Batch<Name>>,
-    /// Whether the other side can put slices together.
-    pub takes_slices: bool,
     leaving: Option<Leaving<Name>>,
     arriving: Arriving,
     /// A whole row of bulk has gone unanswered. That its slices are taken again doesn't show that it will be.
@@ -91,12 +90,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             last_heard: None,
             digest: None,
             has_met: false,
+            puts_meeting_off: false,
             lists: VecDeque::new(),
             changed: Changed::new(),
             lacking: BTreeSet::new(),
             sent: BTreeMap::new(),
             under_way: BTreeMap::new(),
-            takes_slices: true,
             leaving: None,
             arriving: Arriving::default(),
             is_bulk_declined: false,
@@ -197,7 +196,6 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             self.meet();
         }
         heard.acknowledgement = Some(Message { run, number, items: Vec::new() });
-        let prints = LazyCell::new(|| Prints::of(table));
         for item in items {
             match item {
                 Item::Row(name, value) => heard.rows.push(self.take_row(name, value)),
@@ -209,13 +207,15 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
                         heard.rows.push(self.take_row(name, Some(value)));
                     }
                 }
+                Item::Digest { .. } if self.puts_meeting_off => self.meet(),
                 Item::Digest { digest, opens } => {
-                    (self.lists, self.has_met) = (prints.lists(&digest).into(), true);
+                    (self.lists, self.has_met) = (Prints::of(table).lists(&digest).into(), true);
                     // These replace the lists for any earlier digest, which are not worth repeating.
                     self.under_way.values_mut().for_each(|batch| batch.lists.clear());
                     self.digest = self.digest.or(opens.then_some(false));
                 }
                 Item::List(list) => {
+                    let prints = Prints::beside(&list, table);
                     for name in prints.differences(&list) {
                         if self.changed.insert(name) && !prints.has(name) {
                             self.lacking.insert(name);
@@ -281,8 +281,12 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     fn pack(&mut self, window: Window, table: &mut impl Table<Name>) -> (Batch<Name>, Vec<Item<Name>>) {
         let is_usual = window == Window::Usual;
-        let mut batch =
-            Batch { digest: self.digest.take_if(|_| is_usual), lists: Vec::new(), names: Vec::new(), window };
+        let mut batch = Batch {
+            digest: self.digest.take_if(|_| is_usual && !self.puts_meeting_off),
+            lists: Vec::new(),
+            names: Vec::new(),
+            window,
+        };
         let digest = batch.digest.map(|opens| Item::Digest { digest: Prints::of(table).digest(), opens });
         let mut items = Vec::from_iter(digest);
         let (mut bytes, most_bytes) = (items.iter().map(Item::bytes).sum::<usize>(), self.pace.message_bytes);
@@ -308,7 +312,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         let mut leaving = match self.leaving.take_if(|leaving| leaving.name == name) {
             Some(leaving) => leaving,
             None => match table.value(name) {
-                Some(value) if self.takes_slices && value.len() > self.pace.message_bytes => {
+                Some(value) if value.len() > self.pace.message_bytes => {
                     Leaving::new(name, self.last_number, value)
                 }
                 value => {
@@ -332,7 +336,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
 
     /// Of the next thing to send.
     fn next_window(&self) -> Window {
-        let is_comparing = self.digest.is_some() || !self.lists.is_empty();
+        let is_comparing = self.is_comparing();
         match self.changed.first().is_some_and(self.changed.is_bulk) {
             true if !is_comparing => Window::Bulk,
             false if self.changed.has_urgent() => Window::Urgent,
@@ -354,7 +358,11 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
     }
 
     fn has_more(&self) -> bool {
-        self.digest.is_some() || !self.lists.is_empty() || !self.changed.is_empty()
+        self.is_comparing() || !self.changed.is_empty()
+    }
+
+    fn is_comparing(&self) -> bool {
+        self.digest.is_some() && !self.puts_meeting_off || !self.lists.is_empty()
     }
 
     /// A way that has stopped answering is tried with one message at a time.

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use harbor_cap::Outlines;
 use harbor_desktop::Session;
-use harbor_desktop::api::{Alert, AlertDraft, AlertState, CapOrder, Command, Shape, Wording};
+use harbor_desktop::api::{Alert, AlertDetails, AlertDraft, AlertState, CapOrder, Command, Shape, Wording};
 
 use super::{Exit, print};
 use crate::output::{complain, warn};
@@ -46,6 +47,9 @@ pub struct SendArgs {
     /// How long it lasts, up to 168
     #[arg(long, default_value_t = DEFAULT_HOURS)]
     hours: f64,
+    /// When the danger begins, such as 2027-03-14T18:00:00-05:00, if it has yet to
+    #[arg(long, value_name = "TIME", value_parser = unix_s)]
+    begins: Option<u32>,
     /// Warn only those at this node; may be repeated [default: the whole region]
     #[arg(long, value_name = "NODE")]
     near: Vec<String>,
@@ -98,7 +102,18 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
 }
 
 fn list(session: &mut Session, is_attached: bool) -> anyhow::Result<Exit> {
+    if !session.wait_until(Some(Instant::now() + TIMEOUT / 6), |status| !status.awaits_alerts)? {
+        warn(
+            "this gateway has no word from your own county, whose alerts may have changed since their checked_s",
+        );
+    }
     print(&session.status().alerts)?;
+    for Alert { thread, .. } in session.status().alerts.iter().filter(|it| it.is_in_question) {
+        warn(format_args!(
+            "alert {thread} waited for a gateway for a time that this device could not count, so its date may be wrong; \
+             if it stands, send it again with --update {thread}, and otherwise cancel it"
+        ));
+    }
     if !is_attached {
         complain("No gateway is in reach, so there may be newer alerts.");
     }
@@ -114,6 +129,7 @@ fn draft(args: SendArgs) -> AlertDraft {
         lifetime_s: (args.hours * 3600.0).ceil() as u32,
         is_test: args.test,
         area: args.near.into_iter().map(|node| Shape::Near { node, km: args.km }).collect(),
+        details: AlertDetails { onset_s: args.begins, ..AlertDetails::default() },
     }
 }
 
@@ -130,7 +146,7 @@ fn follow_cap(
 ) -> anyhow::Result<Vec<Alert>> {
     // This names the file beside the line of any fault, and keeps one that is too large out of memory.
     if path.exists() {
-        harbor_cap::Message::load(path)?;
+        harbor_cap::Message::load(path, if everywhere { Outlines::Overruled } else { Outlines::Needed })?;
     }
     let file = super::read(path)?;
     let order: CapOrder = session

@@ -73,17 +73,31 @@ pub(super) fn cancel(session: &mut Session, message: i64) -> anyhow::Result<Exit
     await_gateway(session).and(Ok(Exit::Done))
 }
 
+/// Each is said once. A device that can't store that says it again.
+fn tell_of_restore(session: &mut Session) {
+    let status = session.status();
+    let notices = [
+        (
+            status.has_unopened_mail,
+            harbor_engine::api::UNOPENED_MEMO,
+            "Some mail could not be opened since the restore. Its senders' apps send it again when they are next open.",
+        ),
+        (
+            status.may_lack_blocks,
+            harbor_engine::api::NO_ROSTER_MEMO,
+            "Blocks that you made since your backup may be missing, as no gateway has told this app of them yet.",
+        ),
+    ];
+    for (_, key, words) in notices.into_iter().filter(|it| it.0) {
+        complain(words);
+        _ = session.call::<()>(&Command::SetMemo { key: key.into(), text: String::new() });
+    }
+}
+
 pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<Exit> {
     let exit = fetch(session)?;
     tell_if_displaced(session);
-    if session.status().has_unopened_mail {
-        complain(
-            "Some mail could not be opened since the restore. Its senders' apps send it again when they are next open.",
-        );
-        let said = Command::SetMemo { key: harbor_engine::api::UNOPENED_MEMO.into(), text: String::new() };
-        // A device that can't store this says it again.
-        _ = session.call::<()>(&said);
-    }
+    tell_of_restore(session);
     match contact {
         Some(contact) => resolved(session, contact).and_then(|contact| list_messages(session, &contact))?,
         None => list_conversations(session)?,

@@ -67,7 +67,7 @@ mod tests {
             ..Default::default()
         };
         let limits = vec!["unshown=0".parse().expect("a valid limit")];
-        Report { figures, broken: Default::default(), over_duty: 0, unfinished: None, limits }
+        Report { figures, broken: Default::default(), over_duty: 0, unfinished: None, stalled: None, limits }
     }
 
     #[test]

@@ -11,7 +11,11 @@ use harbor_region::{Alerter, Desk, NodeId, NodeKind, OperatorKey, Plan, Region};
 use harbor_scenario::Scenario;
 use tempfile::TempDir;
 
+use super::examples;
+use super::office::Office;
+
 const DESK: &str = "Village Dispatch";
+const OFFICE: &str = "Village Post";
 
 struct App {
     name: &'static str,
@@ -21,12 +25,17 @@ struct App {
 }
 
 pub(super) struct Residents {
-    apps: [App; 3],
+    /// It stops before its app does.
+    office: Option<Office>,
+    apps: Vec<App>,
     /// The residents' copy of the plan. It has the ports that the nodes really took.
     plan: Plan,
     plan_file: PathBuf,
     operator: OperatorKey,
-    _folders: TempDir,
+    /// The apps that make the example calls, once the nodes are up.
+    callers: Vec<Session>,
+    awaits_examples: bool,
+    folders: TempDir,
 }
 
 impl Residents {
@@ -40,7 +49,7 @@ impl Residents {
 
     /// Ana and Ben live at opposite ends of the region, and have each other's cards. Lists the desk in it.
     /// The nodes' keys come from the run's `seed`, and an app attaches only to a node whose key it knows.
-    pub fn settle(scenario: &mut Scenario, seed: u64, out: &Path) -> anyhow::Result<Self> {
+    pub fn settle(scenario: &mut Scenario, seed: u64, out: &Path, has_office: bool) -> anyhow::Result<Self> {
         let region = &mut scenario.region;
         let [west, middle, east] = Self::homes(region);
 
@@ -59,18 +68,51 @@ impl Residents {
             anyhow::Ok(App { name, home, page: Page::serve(&folder, 0)?, session })
         };
         let [mut ana, mut ben, desk] = [open("Ana", west)?, open("Ben", east)?, open(DESK, middle)?];
+        let post = has_office.then(|| open(OFFICE, middle)).transpose()?;
         introduce(&ana, &mut ben)?;
         introduce(&ben, &mut ana)?;
         let key = hex::FromHex::from_hex(&desk.session.me()?.key)?;
         region.desks.push(Desk { name: DESK.into(), key, home: desk.home });
         region.alerters.push(Alerter { name: DESK.into(), key });
+        let (mut apps, mut office) = (vec![ana, ben, desk], None);
+        if let Some(app) = post {
+            let key = hex::FromHex::from_hex(&app.session.me()?.key)?;
+            region.post_offices.push(Desk { name: OFFICE.into(), key, home: middle });
+            office = Some(Office::start(&folders.path().join(OFFICE))?);
+            apps.push(app);
+        }
         Ok(Self {
-            apps: [ana, ben, desk],
+            apps,
+            office,
             plan: Plan::clone(&harbor_run::lab_plans(scenario, seed, seed).parts[0].plan),
             plan_file: out.join("region.plan"),
             operator,
-            _folders: folders,
+            callers: Vec::new(),
+            awaits_examples: false,
+            folders,
         })
+    }
+
+    pub fn add_examples(&mut self, out: &Path) -> anyhow::Result<()> {
+        self.awaits_examples = true;
+        examples::draw_map(&self.plan.region, &Folder::open(&self.folders.path().join(DESK))?, out)
+    }
+
+    fn play_examples(&mut self, plan: &Command) -> anyhow::Result<()> {
+        let region = &self.plan.region;
+        for ((name, need, words), home) in examples::CALLS.into_iter().zip(Self::homes(region)) {
+            let (mut session, home) =
+                (Session::open(&Folder::open(&self.folders.path().join(name))?)?, region.node(home));
+            session.call::<()>(plan)?;
+            session.call::<()>(&Command::CreateIdentity {
+                is_walk_up: false,
+                name: name.into(),
+                home: home.name.clone(),
+            })?;
+            examples::call(&mut session, home, need, words)?;
+            self.callers.push(session);
+        }
+        examples::post_notices(&mut self.apps[2].session)
     }
 
     pub fn links(&self) -> String {
@@ -78,7 +120,9 @@ impl Residents {
             let who = format!("{} at {}", app.name, self.plan.region.node(app.home).name);
             format!("  {who:<28} {}\n", app.page.link())
         };
-        self.apps.iter().map(line).collect()
+        let outbox =
+            self.office.iter().map(|it| format!("  {:<28} {}\n", "The post office's outbox", it.link()));
+        self.apps.iter().filter(|it| it.name != OFFICE).map(line).chain(outbox).collect()
     }
 
     /// Where a phone joins.
@@ -100,7 +144,11 @@ impl Residents {
             let signed = self.operator.sign(&self.plan);
             fs::write(&self.plan_file, &signed).context("cannot write the residents' plan")?;
             let command = Command::SetRegion { plan: Base64(signed) };
-            self.apps.iter_mut().try_for_each(|app| app.session.call::<()>(&command))?;
+            let mut sessions = self.apps.iter_mut().map(|app| &mut app.session).chain(&mut self.callers);
+            sessions.try_for_each(|session| session.call::<()>(&command))?;
+            if std::mem::take(&mut self.awaits_examples) {
+                self.play_examples(&command)?;
+            }
         }
         Ok(())
     }

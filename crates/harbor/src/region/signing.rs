@@ -2,7 +2,7 @@
 
 use harbor_region::input::quoted;
 use harbor_region::{Holder, Plan, Role, Survey};
-use harbor_setup::{Deployment, RegionFile, SignOptions, audit, changed_borders};
+use harbor_setup::{Deployment, RegionFile, SignOptions, audit, changed_borders, give_side_turns};
 
 use super::{Paths, least_serial, look_over, warn_of_branch};
 use crate::output::{complain, say, warn};
@@ -43,7 +43,9 @@ pub fn sign(
         warn("a node's \"county\" counts only in scenarios, so this is signed as one region");
     }
     look_over(&audit, leave.allow_unreachable)?;
-    let (mut deployment, Survey { region, revoked, premises, .. }) = (deployment?, survey);
+    let mut region = survey.region.clone();
+    give_side_turns(&mut region, &survey);
+    let (mut deployment, Survey { revoked, premises, .. }) = (deployment?, survey);
     RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
     deployment.vouch_for(&region, &leave.keep)?;
     deployment.revoke(revoked);
@@ -82,6 +84,13 @@ pub fn sign(
             ));
         }
     }
+    if let unknown @ [_, ..] = &deployment.unknown_to_spare()[..] {
+        warn(format_args!(
+            "the spare key doesn't list {}, so it couldn't tell them from a thief's. Make a new one with `harbor region spare-key` \
+             and --spare, or name them when you recover",
+            unknown.join(", ")
+        ));
+    }
     warn_of_branch(deployment.stranded_plan());
     Ok(())
 }
@@ -96,6 +105,12 @@ fn tell_of_keys(old: &Plan, new: &Plan) {
     }
     if let Some(names) = names(void) {
         complain(format_args!("It voids for good the key that the plan before had for {names}."));
+    }
+    for deputy in new.region.deputies.iter().filter(|it| !old.region.deputies.contains(it)) {
+        complain(format_args!(
+            "Unlike the plan before, it lets the deputy {} add nodes and links.",
+            quoted(&deputy.name)
+        ));
     }
     // `revoke` goes by the names in the file, where this one is gone or has another key.
     for holder in absent.into_iter().filter(|it| it.role != Role::Guest) {

@@ -92,7 +92,9 @@ pub fn treat(args: TreatyArgs) -> anyhow::Result<()> {
     for (theirs, standing) in given.iter().zip(standings) {
         let name = quoted(&theirs.plan.region.name);
         match standing {
-            Standing::Offered => say!("Offered a treaty to {name}. {send}")?,
+            Standing::Offered => {
+                say!("Offered a treaty to {name}. {send} Then run this again with the plan that they sign.")?
+            }
             Standing::Amended => say!("Signed the treaty with {name}, whose plan lacks some of it. {send}")?,
             Standing::Signed => say!("Signed the treaty with {name}, as they have.")?,
             Standing::Over => say!("The treaty with {name} was ended, and stays so. --renew signs it anew.")?,

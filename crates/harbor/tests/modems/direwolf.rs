@@ -10,6 +10,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use harbor_modem::Spec;
+use harbor_region::Region;
 
 use crate::{HARBOR, free_port};
 
@@ -75,11 +77,53 @@ fn carry_sound(from: &Path, mut to: ChildStdin) -> Result<()> {
     Ok(())
 }
 
+fn is_installed() -> Result<bool> {
+    let is_installed = Command::new("direwolf").arg("-h").output().is_ok();
+    if !is_installed {
+        ensure!(std::env::var_os("CI").is_none(), "CI needs direwolf");
+        writeln!(std::io::stderr(), "SKIPPED: direwolf is not installed")?;
+    }
+    Ok(is_installed)
+}
+
 #[test]
 fn texts_cross_both_ways() -> Result<()> {
-    if Command::new("direwolf").arg("-h").output().is_err() {
-        ensure!(std::env::var_os("CI").is_none(), "CI needs direwolf");
-        return Ok(writeln!(std::io::stderr(), "SKIPPED: direwolf is not installed")?);
+    exchange_texts("kiss")
+}
+
+#[test]
+fn texts_cross_both_ways_in_its_own_dialect() -> Result<()> {
+    exchange_texts("direwolf")
+}
+
+/// It leaves a frame of arbitrary bytes out of its count. The longest slot and the least persistence keep this one back.
+#[test]
+fn it_counts_a_frame_that_is_padded_for_it() -> Result<()> {
+    if !is_installed()? {
+        return Ok(());
+    }
+    let folder = tempfile::tempdir()?;
+    let (mut tnc, device) = start_tnc(folder.path(), "quay")?;
+    carry_sound(&folder.path().join("quay.raw"), tnc.0.stdin.take().context("a pipe")?)?;
+    let region = "[[node]]\nname = 'a'\nkind = 'radio'\nstorage_mib = 9\n[[node]]\nname = 'b'\nkind = 'radio'\nstorage_mib = 9\n\
+                  [[channel]]\nname = 'vhf'\nmodem = 'direwolf'\nrate_bps = 1150\noverhead_ms = 260\n\
+                  frame_bytes = 200\nduty = 1\nmembers = ['a', 'b']\n";
+    let spec = Spec::of(&Region::parse(region)?.channels[0]);
+    let mut bytes = Vec::new();
+    let padded = harbor_kiss::padding::pad(&[0x11; 40], &spec);
+    for (command, data) in [(0x02, &[0][..]), (0x03, &[255]), (0x00, &padded), (0x06, b"TXBUF:")] {
+        harbor_kiss::framing::write(&mut bytes, command, &[data]);
+    }
+    let mut port = File::options().read(true).write(true).open(device)?;
+    port.write_all(&bytes)?;
+    let answer = BufReader::new(port).split(0xC0).nth(1).context("no answer")??;
+    ensure!(answer == b"\x06TXBUF:43", "{}", answer.escape_ascii());
+    Ok(())
+}
+
+fn exchange_texts(modem: &str) -> Result<()> {
+    if !is_installed()? {
+        return Ok(());
     }
     let folder = tempfile::tempdir()?;
     harbor_daemon::config::mark_as_scratch(folder.path())?;
@@ -95,10 +139,10 @@ fn texts_cross_both_ways() -> Result<()> {
     };
 
     let mut tncs = [start_tnc(folder.path(), "quay")?, start_tnc(folder.path(), "hill")?];
-    let mut region =
-        "[[channel]]\nname = 'vhf'\nmodem = 'kiss'\nrate_bps = 1150\noverhead_ms = 260\nslot_ms = 100\n\
+    let mut region = format!(
+        "[[channel]]\nname = 'vhf'\nmodem = '{modem}'\nrate_bps = 1150\noverhead_ms = 260\nslot_ms = 100\n\
                       frame_bytes = 200\nduty = 1\nmembers = ['quay', 'hill']\n"
-            .to_owned();
+    );
     for ((name, other), (tnc, device)) in [("quay", "hill"), ("hill", "quay")].into_iter().zip(&mut tncs) {
         carry_sound(&folder.path().join(format!("{other}.raw")), tnc.0.stdin.take().context("a pipe")?)?;
         let [address, apps, status] = [free_port()?, free_port()?, free_port()?];

@@ -58,16 +58,20 @@ impl Hamlet {
         self.path().join(name)
     }
 
-    pub fn play(&self, out: &str, spread: Option<Spread>) -> anyhow::Result<Outcome> {
-        let options = Options {
+    pub fn options(&self, out: &str, spread: Option<Spread>) -> Options {
+        Options {
             program: HARBOR.into(),
             out: self.out(out),
             seed: 1,
             settling: Duration::ZERO,
             spread,
             revives: false,
-        };
-        Run::new(options).play(&self.scenario, &self.scenario.outline()?, Arc::new(|_| {}))
+            paths: None,
+        }
+    }
+
+    pub fn play(&self, out: &str, spread: Option<Spread>) -> anyhow::Result<Outcome> {
+        Run::new(self.options(out, spread)).play(&self.scenario, &self.scenario.outline()?, Arc::new(|_| {}))
     }
 
     /// Every promise held, and every message was shown and its sender told.

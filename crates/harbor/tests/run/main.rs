@@ -7,3 +7,4 @@ mod leftovers;
 #[cfg(target_os = "linux")]
 mod machines;
 mod modems;
+mod side_turns;

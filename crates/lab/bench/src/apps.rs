@@ -60,13 +60,18 @@ impl Outcome {
 
 /// `program` is the `harbor` command. The gateway's store goes in a temporary folder in `folder`.
 pub fn run(program: &Path, folder: &Path, crowd: Crowd) -> Result<Outcome> {
-    let files = u64::from(crowd.apps) + SPARE_FILES;
-    let limit = rlimit::increase_nofile_limit(files)?;
-    ensure!(limit >= files, "this needs {files} open files, and the limit is {limit}; raise `ulimit -Hn`");
+    claim_files(crowd.apps)?;
     let mut rig = Rig::new(program, folder, &["gateway"], &[])?;
     rig.least_sync_ms = crowd.least_sync_ms;
     let gateway = rig.start(GATEWAY, |_| {})?;
     tokio::runtime::Runtime::new()?.block_on(measure(&gateway, crowd))
+}
+
+pub(crate) fn claim_files(apps: u32) -> Result<()> {
+    let files = u64::from(apps) + SPARE_FILES;
+    let limit = rlimit::increase_nofile_limit(files)?;
+    ensure!(limit >= files, "this needs {files} open files, and the limit is {limit}; raise `ulimit -Hn`");
+    Ok(())
 }
 
 async fn measure(gateway: &NodeProcess, crowd: Crowd) -> Result<Outcome> {

@@ -11,6 +11,7 @@ mod neighbour;
 pub mod relay;
 mod resident;
 mod rig;
+pub mod shelter;
 mod traffic;
 
 use std::time::Duration;

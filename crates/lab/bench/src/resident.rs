@@ -24,7 +24,7 @@ pub struct Resident {
     sent: u64,
 }
 
-fn now() -> Instant {
+pub(crate) fn now() -> Instant {
     Instant::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

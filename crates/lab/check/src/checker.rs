@@ -11,7 +11,8 @@ use rustc_hash::FxHashSet;
 
 use crate::backups::Backups;
 use crate::fault::{Fault, Findings};
-use crate::ledger::{Entry, Ledger, Micros, NEVER, clearly_before, describe_place, micros};
+use crate::ledger::{Entry, Ledger, Micros, NEVER, REPORT_WITHIN, clearly_before, describe_place, micros};
+use crate::past::Past;
 use crate::recipient::{Conversation, Mark, Sight};
 use crate::sender::{Answer, SenderRules};
 use crate::{Figures, Limit, Report, Unfinished};
@@ -27,6 +28,8 @@ pub struct Options {
     pub clock_steps: Vec<(Duration, ResidentId, i64)>,
     /// The scenario may end while a call has no way to a desk, or even to a node. It is then only unshown.
     pub calls_may_wait: bool,
+    /// An emergency or a call that waits for over a minute with a way open fails the run. It is counted either way.
+    pub fails_stalls: bool,
     pub limits: Vec<Limit>,
 }
 
@@ -78,6 +81,7 @@ pub struct Checker<'a> {
     scenario: &'a Scenario,
     options: Options,
     ledger: Ledger,
+    past: Past<'a>,
     marks: Vec<Mark>,
     backups: Backups,
     findings: Findings,
@@ -86,9 +90,10 @@ pub struct Checker<'a> {
 impl<'a> Checker<'a> {
     /// Reads the whole timeline.
     pub fn new(scenario: &'a Scenario, options: Options) -> Result<Self, FileError> {
-        let ledger = Ledger::read(scenario)?;
+        let mut past = Past::new(scenario, f64::INFINITY);
+        let ledger = Ledger::read(scenario, &mut past)?;
         let (marks, backups, findings) = Default::default();
-        Ok(Self { scenario, options, ledger, marks, backups, findings })
+        Ok(Self { scenario, options, ledger, past, marks, backups, findings })
     }
 
     /// Events must come in the history's order.
@@ -103,6 +108,11 @@ impl<'a> Checker<'a> {
             What::Pending(place) => self.mark(at, place, Sight::Pending),
             What::Missing(place) => self.mark(at, place, Sight::Missing),
             What::Overdue { ref id, is_so } => self.answer(at, id, Answer::Overdue(is_so)),
+            What::Untimed { ref id } => {
+                let entry = self.ledger.by_id.get(id).map(|&index| &self.ledger.entries[index]);
+                let is_label = entry.is_some_and(|entry| self.may_stay_untimed(entry, at));
+                self.answer(at, id, Answer::Untimed { is_label })
+            }
             What::GapOverdue(place) => self.mark(at, place, Sight::Overdue),
             What::Replaced { ref id } => self.answer(at, id, Answer::Replaced),
             What::Stopped { ref id } => {
@@ -125,6 +135,9 @@ impl<'a> Checker<'a> {
             What::Answered { ref id } => self.ledger.calls.answer(at, id, &mut self.findings),
             What::Alerted { ref id, resident, digest } => {
                 self.ledger.alerts.show(at, id, resident, digest, &mut self.findings)
+            }
+            What::Registered(_) | What::LookedUp(..) | What::Found(..) => {
+                self.ledger.register.record(at, &event.what, &mut self.findings)
             }
             What::Withheld { ref id } => self.answer(at, id, Answer::Withheld),
             What::Vacant(place) => self.mark(at, place, Sight::Vacant),
@@ -164,7 +177,15 @@ impl<'a> Checker<'a> {
             return self.findings.add(Fault::Invented, || format!("message {}", quoted(&id.to_string())));
         };
         let entry = &self.ledger.entries[index];
-        let is_early = matches!(answer, Answer::Overdue(true)) && clearly_before(at, entry.expiry);
+        // Only a restore since the send, or a wrong clock, excuses an app that can't time a message.
+        let is_early = match answer {
+            Answer::Untimed { .. } => !self
+                .ledger
+                .restored
+                .get(&entry.from)
+                .is_some_and(|&(first, last)| !clearly_before(at, first) && entry.sent <= last),
+            _ => matches!(answer, Answer::Overdue(true)) && clearly_before(at, entry.expiry),
+        };
         if is_early && at < clocks_right_until(&self.options, self.ledger.first_clock_step, &[entry.from]) {
             self.findings.add(Fault::OverdueEarly, || entry.describe());
         }
@@ -181,6 +202,13 @@ impl<'a> Checker<'a> {
         let entry = &mut self.ledger.entries[index];
         entry.overdue_again = again.unwrap_or(entry.overdue_again);
         rules.record(entry, at, answer, &mut self.findings);
+    }
+
+    /// Whether, from now until its label is due, a clock is wrong or its sender has no gateway to ask.
+    fn may_stay_untimed(&self, entry: &Entry, now: Micros) -> bool {
+        let due = self.rules_for(entry).label_due(entry).max(now + REPORT_WITHIN);
+        clocks_right_until(&self.options, self.ledger.first_clock_step, &[entry.from]) <= due
+            || !self.past.has_gateway(entry.from, now as f64 / 1e6..due as f64 / 1e6)
     }
 
     /// For a label that is taken back now: when its sender's clock will come to the expiry. `None` unless that clock has
@@ -225,6 +253,7 @@ impl<'a> Checker<'a> {
         let unfinished = self.judge_length(ended);
         // A run that was stopped never wrote the rest of its timeline's messages, calls and alerts.
         [&mut self.ledger.calls, &mut self.ledger.alerts].into_iter().for_each(|it| it.end_at(ended));
+        self.ledger.register.end_at(ended);
         self.ledger.entries.retain(|entry| entry.sent <= ended || entry.is_answered());
         self.judge_conversations(ended);
         for entry in &self.ledger.entries {
@@ -234,9 +263,18 @@ impl<'a> Checker<'a> {
             self.ledger.calls.require_readers(self.options.calls_may_wait, &mut self.findings);
             self.ledger.groups.conclude(&mut self.findings);
         }
-        let figures = Figures::of(self.scenario, &self.ledger, summary);
+        self.past.ended_s = summary.ended_s;
+        let (figures, stalled) = Figures::of(&self.past, &self.ledger, summary);
+        let stalled = stalled.filter(|_| self.options.fails_stalls);
         let over_duty = summary.channels.values().map(|channel| channel.over_duty).sum();
-        Report { figures, broken: self.findings.0, over_duty, unfinished, limits: self.options.limits }
+        Report {
+            figures,
+            broken: self.findings.0,
+            over_duty,
+            unfinished,
+            stalled,
+            limits: self.options.limits,
+        }
     }
 
     /// A run that stops early, or does nothing, would otherwise keep every promise.

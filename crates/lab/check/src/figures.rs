@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use harbor_bundle::Class;
 use harbor_region::{NodeId, Plan};
-use harbor_scenario::{NodeSummary, ResidentId, Scenario, Summary};
+use harbor_scenario::{NodeSummary, ResidentId, Summary};
 
-use crate::Unshown;
 use crate::ledger::{Entry, Ledger, Micros, NEVER};
+use crate::past::Past;
+use crate::stalls::Stalls;
+use crate::{Breach, Unshown};
 
 /// The rush of messages that follows the first cut.
 const BURST: Micros = 120_000_000;
@@ -78,7 +80,9 @@ pub struct Waits {
 }
 
 impl Figures {
-    pub(crate) fn of(scenario: &Scenario, ledger: &Ledger, summary: &Summary) -> Self {
+    /// With any emergencies and calls that stalled.
+    pub(crate) fn of(past: &Past, ledger: &Ledger, summary: &Summary) -> (Self, Option<Breach>) {
+        let scenario = past.scenario;
         let plan = Plan::unkeyed(scenario.region.clone());
         let islands: Vec<_> = scenario.residents.iter().map(|who| plan.island_of(who.home)).collect();
         let is_local = |entry: &Entry| islands[entry.from.index()] == islands[entry.to.index()];
@@ -107,6 +111,7 @@ impl Figures {
         totals.extend((replaced > 0.0).then_some(("replaced", replaced)));
         let apart = ledger.groups.lists_apart(|who| ledger.presence.ends_attached(who));
         totals.extend(apart.map(|count| ("lists_apart", count)));
+        totals.extend(ledger.register.untrue().map(|count| ("look_ups_untrue", count)));
         totals.extend(costs(summary));
         totals.extend(ledger.calls.mean_readers().map(|mean| ("desks_each_call", mean)));
         let alert_waits = ledger.alerts.waits_of_all(scenario);
@@ -118,12 +123,18 @@ impl Figures {
         let mut groups = call_waits(ledger, is_served);
         groups.extend((!alert_waits.is_empty()).then_some(("alert", alert_waits)));
 
+        groups.extend(ledger.register.waits());
+
         let mut flagged = vec![0; islands.len()];
         for entry in ledger.entries.iter().filter(|entry| entry.class == Class::Emergency) {
             flagged[entry.from.index()] += 1;
         }
         let is_abuse =
             |entry: &Entry| entry.class == Class::Emergency && flagged[entry.from.index()] > ABUSE_COUNT;
+        let stalls = Stalls::find(past, ledger, is_abuse);
+        totals.push(("stalled", stalls.found.as_ref().map_or(0.0, |it| it.count as f64)));
+        totals.push(("stalled_texts", crate::slow_texts::count(past, ledger, &summary.air) as f64));
+        groups.extend((!stalls.waits.is_empty()).then_some(("since_opening", stalls.waits)));
         let trip = |entry: &Entry| Trip {
             from: scenario.residents[entry.from.index()].home,
             to: scenario.residents[entry.to.index()].home,
@@ -149,7 +160,7 @@ impl Figures {
             sent_s: seconds(call.sent) as f32,
             wait_s: seconds(call.wait(call.first_shown)) as f32,
         });
-        Self {
+        let figures = Self {
             totals,
             calls: calls.collect(),
             waits: waits(ledger, groups, is_local, is_abuse),
@@ -161,7 +172,8 @@ impl Figures {
                 .map(trip)
                 .collect(),
             unshown,
-        }
+        };
+        (figures, stalls.found)
     }
 
     /// Every figure under its flat name, such as `unshown` or `radio_emergency_p99_s`.

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::groups::Groups;
 use crate::notices::Notices;
+use crate::past::Past;
 use crate::presence::Presence;
 
 /// From the start of the run. An entry holds eleven times, and there may be millions of entries.
@@ -164,6 +165,7 @@ pub(crate) struct Ledger {
     pub by_id: FxHashMap<MessageId, usize>,
     pub calls: Notices,
     pub alerts: Notices,
+    pub register: crate::register::Register,
     pub groups: Groups,
     pub plans: crate::plans::Plans,
     pub presence: Presence,
@@ -179,13 +181,15 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn read(scenario: &Scenario) -> Result<Self, FileError> {
+    /// `past` is told of every step but the sends, of which there may be millions.
+    pub fn read(scenario: &Scenario, past: &mut Past) -> Result<Self, FileError> {
         let (by_id, restored, calls, alerts) = Default::default();
         let mut ledger = Self {
             entries: Vec::new(),
             by_id,
             calls,
             alerts,
+            register: Default::default(),
             groups: Groups::default(),
             plans: Default::default(),
             presence: Presence::default(),
@@ -198,9 +202,13 @@ impl Ledger {
         };
         let (mut timeline, mut backups) = (scenario.timeline()?, FxHashMap::default());
         while let Some(Step { at, action }) = timeline.next().transpose()? {
+            if !matches!(action, Action::Send(_)) {
+                past.follow(at.as_secs_f64(), &action);
+            }
             let at = micros(at);
             (ledger.last_step, ledger.end) = (ledger.end, at);
             ledger.plans.observe(&action);
+            ledger.register.plan(at, &action);
             match action {
                 Action::Send(message) => {
                     if ledger.by_id.insert(message.id.clone(), ledger.entries.len()).is_some() {

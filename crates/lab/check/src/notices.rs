@@ -29,7 +29,7 @@ impl Entry {
         if until == NEVER { NEVER } else { until.saturating_sub(self.sent) }
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         format!("{}, made at {} s", quoted(&self.id.to_string()), self.sent as f64 / 1e6)
     }
 }

@@ -149,7 +149,12 @@ impl Conversation<'_> {
                     && send.pos.is_none()
                     && slot.digest.is_none_or(|seen| seen == send.digest)
             };
-            slot.owner = slot.owner.or_else(|| Some(next + self.sends[next..].iter().position(fits)?));
+            // A post that was stopped as a draft took no position, though it may stand before a check-in that did.
+            let first = self.sends[next..].iter().position(|it| it.stopped == NEVER && fits(it));
+            let hidden =
+                first.filter(|&it| slot.skipped != NEVER && self.sends[next + it].replaceable != NEVER);
+            slot.owner =
+                slot.owner.or_else(|| Some(next + hidden.or(self.sends[next..].iter().position(fits))?));
             match slot.owner {
                 Some(index) => (self.sends[index].pos, next) = (Some(pos), index + 1),
                 None => self.fault(Fault::Invented, pos),

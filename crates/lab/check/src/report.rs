@@ -35,6 +35,8 @@ pub struct Report {
     /// How many modems passed their duty allowance.
     pub over_duty: u64,
     pub unfinished: Option<Unfinished>,
+    /// The emergencies and calls that waited for over a minute with a way open, if that fails the run.
+    pub stalled: Option<Breach>,
     pub limits: Vec<Limit>,
 }
 
@@ -78,6 +80,7 @@ impl Report {
             "verdict": self.verdict().word(),
             "figures": figures.collect::<Value>(),
             "broken": broken.collect::<Value>(),
+            "longest_stall": self.stalled.as_ref().map(|it| &it.example),
             "exceeded": self.exceeded(),
         })
     }
@@ -107,6 +110,7 @@ impl fmt::Display for Report {
                 writeln!(f, "  {fault}: {count}, such as {example}")?;
             }
         }
+        self.stalled.iter().try_for_each(|it| writeln!(f, "The longest stall: {}", it.example))?;
         self.exceeded().iter().try_for_each(|complaint| writeln!(f, "{complaint}"))?;
         self.verdict().fmt(f)
     }

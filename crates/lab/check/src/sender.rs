@@ -9,11 +9,19 @@ use crate::ledger::{Entry, Micros, NEVER, REPORT_WITHIN, clearly_before};
 /// A sender's event, without the id that led to its entry.
 #[derive(Clone, Copy)]
 pub(crate) enum Answer {
-    Accepted { pos: u64 },
+    Accepted {
+        pos: u64,
+    },
     Refused(Reason),
     Delivered,
-    Expired { pos: Option<u64> },
+    Expired {
+        pos: Option<u64>,
+    },
     Overdue(bool),
+    /// It stands for the label only where nothing in the app's reach could have told it the time.
+    Untimed {
+        is_label: bool,
+    },
     Withheld,
     Replaced,
     Stopped,
@@ -38,6 +46,7 @@ impl SenderRules {
             Answer::Refused(_)
             | Answer::Delivered
             | Answer::Overdue(_)
+            | Answer::Untimed { .. }
             | Answer::Withheld
             | Answer::Replaced
             | Answer::Stopped => None,
@@ -60,7 +69,7 @@ impl SenderRules {
                 Answer::Accepted { .. } => (Fault::PositionSkipped, pos == Some(0)),
                 Answer::Refused(reason) => (Fault::RefusedWithoutCause, !self.justifies(reason, entry)),
                 Answer::Delivered => (Fault::DeliveredUnaccepted, !memory.is_accepted),
-                Answer::Expired { .. } | Answer::Overdue(_) => {
+                Answer::Expired { .. } | Answer::Overdue(_) | Answer::Untimed { .. } => {
                     (Fault::ExpiredAfterDelivery, memory.is_delivered)
                 }
                 Answer::Replaced => (
@@ -74,15 +83,20 @@ impl SenderRules {
         report(entry, breaches, findings);
         entry.pos = pos.or(entry.pos);
         let memory = &mut entry.memory;
-        (memory.pos, memory.may_withhold) =
-            (pos.or(memory.pos), memory.may_withhold && matches!(answer, Answer::Overdue(_)));
-        memory.is_settled |= !matches!(answer, Answer::Accepted { .. } | Answer::Overdue(_));
+        (memory.pos, memory.may_withhold) = (
+            pos.or(memory.pos),
+            memory.may_withhold && matches!(answer, Answer::Overdue(_) | Answer::Untimed { .. }),
+        );
+        memory.is_settled |=
+            !matches!(answer, Answer::Accepted { .. } | Answer::Overdue(_) | Answer::Untimed { .. });
         match answer {
             Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),
             Answer::Refused(_) => (memory.is_given_up, entry.refused) = (true, entry.refused.min(at)),
             Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
             Answer::Overdue(is_so) => entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER },
+            Answer::Untimed { is_label: true } => entry.overdue = entry.overdue.min(at),
+            Answer::Untimed { is_label: false } => {}
             Answer::Replaced => entry.replaced = entry.replaced.min(at),
             Answer::Stopped => {
                 (entry.replaced, entry.stopped) = (entry.replaced.min(at), entry.stopped.min(at))

@@ -13,6 +13,8 @@ pub enum Verdict {
     /// This many modems passed their duty allowance.
     OverDuty(u64),
     Unfinished(Unfinished),
+    /// This many emergencies and calls waited for over a minute with a way open.
+    Stalled(u64),
     OverLimit,
     /// The promises allow a message to wait, be refused or expire. Its sender may not see it so.
     Unshown(Vec<Unshown>),
@@ -40,6 +42,7 @@ impl Report {
             _ if !self.broken.is_empty() => Verdict::Broken,
             _ if self.over_duty > 0 => Verdict::OverDuty(self.over_duty),
             Some(unfinished) => Verdict::Unfinished(unfinished),
+            None if let Some(stalled) = &self.stalled => Verdict::Stalled(stalled.count),
             None if !self.exceeded().is_empty() => Verdict::OverLimit,
             None if !self.figures.unshown.is_empty() => Verdict::Unshown(self.figures.unshown.clone()),
             None => Verdict::Held,
@@ -54,6 +57,7 @@ impl Verdict {
             Self::Broken => "broken",
             Self::OverDuty(_) => "over_duty",
             Self::Unfinished(_) => "unfinished",
+            Self::Stalled(_) => "stalled",
             Self::OverLimit => "over_limit",
             Self::Unshown(_) => "unshown",
             Self::Held => "held",
@@ -71,6 +75,12 @@ impl fmt::Display for Verdict {
                 write!(
                     f,
                     "UNFINISHED: the run was stopped at {ended_s:.1} s of {due_s:.1} s, so it proves nothing."
+                )
+            }
+            Self::Stalled(count) => {
+                write!(
+                    f,
+                    "FAILED: {count} of the emergencies and calls waited for over a minute with a way open."
                 )
             }
             Self::OverLimit => f.write_str("FAILED: a figure is over its limit."),

@@ -155,8 +155,6 @@ impl Bench {
         self.news.extend(
             std::iter::from_fn(|| driver.poll_event()).map(|event| (now, member, Notice::Event(event))),
         );
-        self.news
-            .extend(driver.take_reception().map(|reception| (now, member, Notice::Reception(reception))));
         match outcome {
             Ok(()) => self.drivers[member] = Some(device),
             Err(fault) => self.news.push_back((now, member, Notice::Failed(fault))),

@@ -5,18 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_kiss::framing::{self, Frame};
-use harbor_modem::{Delay, ModemCommand, Reception};
+use harbor_modem::{Delay, Dial, ModemCommand, Reception};
 use harbor_physics::{Air, Profile, draw};
-use harbor_region::Tuning;
+use harbor_region::{Channel, Tuning};
 use rand_chacha::ChaCha8Rng;
 
-/// The physics has no signal strengths, so every frame is heard like this.
-pub(crate) const RECEPTION: Reception = Reception { rssi_dbm: -90.0, snr_db: 7.5 };
+/// Where the physics has no signal strengths, every frame is heard like this.
+pub(crate) const RECEPTION: Reception = Reception { rssi_dbm: -90.0, snr_db: 7.5, dial: Dial::HOME };
 
 pub(crate) enum Stimulus {
     /// From the host.
     Message(Frame),
-    Heard(Bytes),
+    Heard(Bytes, Reception),
     /// Its own frame has ended.
     Left,
     /// It senses a new frame.
@@ -35,6 +35,8 @@ pub enum Ailment {
     NeverClear,
     /// An SX1262's gain control has stuck, so that it hears nothing until it has slept.
     LowGain,
+    /// A MeshCore board goes on listening where it was, until it next sends.
+    StaysPut,
 }
 
 /// A new one is a device that has just been given power.
@@ -52,8 +54,7 @@ pub(crate) struct Surroundings<'a> {
     pub member: usize,
     pub air: &'a mut Air,
     pub profile: &'a Profile,
-    /// What the channel's other members are tuned to.
-    pub tuning: Option<Tuning>,
+    pub channel: &'a Channel,
     pub rng: &'a mut ChaCha8Rng,
     /// For the host.
     pub said: Vec<u8>,
@@ -83,9 +84,32 @@ impl Surroundings<'_> {
         self.air.is_clear(self.member)
     }
 
-    /// The power doesn't matter.
+    /// Whether the channel has a dial with this tuning. The power doesn't matter.
     pub fn is_tuned(&self, own: Tuning) -> bool {
-        self.tuning.is_some_and(|tuning| Tuning { power_dbm: tuning.power_dbm, ..own } == tuning)
+        self.dial_of(own).is_some()
+    }
+
+    /// It listens and sends there from now on, if the channel has such a dial.
+    pub fn move_to(&mut self, own: Tuning, power_dbm: i8) {
+        if let Some((dial, full)) = self.dial_of(own) {
+            let softer_db =
+                (i16::from(full.power_dbm) - i16::from(power_dbm)).clamp(0, Dial::MOST_SOFTER_DB.into());
+            self.command(ModemCommand::Tune(Dial { softer_db: softer_db as u8, ..dial }));
+        }
+    }
+
+    /// From the start of a frame with this tuning until it is noticed.
+    pub fn sense(&self, own: Tuning) -> Duration {
+        self.profile.sense(self.dial_of(own).map_or(Dial::HOME, |(dial, _)| dial))
+    }
+
+    fn dial_of(&self, own: Tuning) -> Option<(Dial, Tuning)> {
+        let rung = self.channel.lora()?.spreading_factor.checked_sub(own.spreading_factor)?;
+        let dials = (0..=self.profile.spec.sides).map(|side| Dial { side, rung, softer_db: 0 });
+        let mut tunings = dials.filter_map(|dial| Some((dial, dial.tuning(self.channel)?)));
+        tunings.find(|(_, it)| {
+            rung <= self.profile.spec.rungs && Tuning { power_dbm: it.power_dbm, ..own } == *it
+        })
     }
 }
 

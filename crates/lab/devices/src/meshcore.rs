@@ -9,7 +9,7 @@ use harbor_modem::Access;
 use harbor_region::{ModemKind, Tuning};
 use rand::RngExt;
 
-use crate::device::{Ailment, Device, RECEPTION, Stimulus, Surroundings, UNTUNED};
+use crate::device::{Ailment, Device, Stimulus, Surroundings, UNTUNED};
 
 /// The firmware reads the radio's flags this often by itself, to sample the noise floor.
 const NOISE_SAMPLE_EVERY: Duration = Duration::from_secs(2);
@@ -39,6 +39,7 @@ pub(crate) struct MeshCore {
     has_seen_header: bool,
     noise_sample_at: Option<Instant>,
     is_never_clear: bool,
+    stays_put: bool,
 }
 
 impl MeshCore {
@@ -54,6 +55,7 @@ impl MeshCore {
             has_seen_header: false,
             noise_sample_at: None,
             is_never_clear: false,
+            stays_put: false,
         }
     }
 
@@ -72,7 +74,7 @@ impl MeshCore {
         }
         let quarters = 4 * u32::from(ModemKind::MeshCore.preamble_symbols(&self.tuning)) + HEADER_QUARTERS;
         let header_ends = self.tuning.symbol() * quarters / 4;
-        self.header_at = around.now + header_ends.saturating_sub(around.profile.timing.sense);
+        self.header_at = around.now + header_ends.saturating_sub(around.sense(self.tuning));
         // A sample that has come due was taken in the gap before this frame.
         let first = around.now + NOISE_SAMPLE_EVERY.mul_f64(around.rng.random());
         let sample_at = self.noise_sample_at.get_or_insert(first);
@@ -105,6 +107,9 @@ impl MeshCore {
                 let [frequency_hz, bandwidth_hz] =
                     [[f0, f1, f2, f3], [b0, b1, b2, b3]].map(u32::from_le_bytes);
                 self.tuning = Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, ..tuning };
+                if !self.stays_put {
+                    around.move_to(self.tuning, tuning.power_dbm as i8);
+                }
             }
             [0x0A, power_dbm, ..] => self.tuning.power_dbm = power_dbm,
             [0x0B, ..] => {
@@ -159,6 +164,7 @@ impl MeshCore {
         let timing = around.profile.timing;
         let key_up = timing.key_up.fixed.saturating_sub(2 * timing.cable.fixed);
         let takes = (self.ready_at - around.now) + self.tx_delay + key_up;
+        around.move_to(self.tuning, self.tuning.power_dbm as i8);
         around.send(frame, takes, around.is_tuned(self.tuning));
         self.sending = Sending::Committed;
     }
@@ -171,9 +177,12 @@ impl Device for MeshCore {
         }
         match stimulus {
             Stimulus::Message(frame) => self.take(frame, around),
-            Stimulus::Heard(frame) if around.is_tuned(self.tuning) => {
+            Stimulus::Heard(frame, reception) if around.is_tuned(self.tuning) => {
                 around.say(0x00, &[&frame]);
-                around.say(0x06, &[&[0xF9, (RECEPTION.snr_db * 4.0) as u8, RECEPTION.rssi_dbm as i8 as u8]]);
+                around.say(
+                    0x06,
+                    &[&[0xF9, (reception.snr_db * 4.0) as i8 as u8, reception.rssi_dbm as i8 as u8]],
+                );
             }
             Stimulus::Left => {
                 self.sending = Sending::Idle;
@@ -181,8 +190,9 @@ impl Device for MeshCore {
             }
             Stimulus::Faded | Stimulus::Timer => self.contend(around),
             Stimulus::Sensed => self.handle_sensed(around),
-            Stimulus::Ailment(ailment) => self.is_never_clear |= ailment == Ailment::NeverClear,
-            Stimulus::Heard(_) => {}
+            Stimulus::Ailment(Ailment::NeverClear) => self.is_never_clear = true,
+            Stimulus::Ailment(Ailment::StaysPut) => self.stays_put = true,
+            Stimulus::Heard(..) | Stimulus::Ailment(_) => {}
         }
     }
 

@@ -7,7 +7,7 @@ use harbor_kiss::framing::Frame;
 use harbor_modem::{ModemCommand, Window};
 use harbor_region::Tuning;
 
-use crate::device::{Device, RECEPTION, Stimulus, Surroundings, UNTUNED};
+use crate::device::{Device, Stimulus, Surroundings, UNTUNED};
 
 const STATISTICS_EVERY: Duration = Duration::from_secs(1);
 const MOST_POWER_DBM: u8 = 22;
@@ -82,9 +82,9 @@ impl Device for RNode {
     fn handle(&mut self, stimulus: Stimulus, around: &mut Surroundings) {
         match stimulus {
             Stimulus::Message(frame) => self.take(frame, around),
-            Stimulus::Heard(frame) if self.is_on_air(around) => {
-                around.say(0x23, &[&[(RECEPTION.rssi_dbm + 157.0) as u8]]);
-                around.say(0x24, &[&[(RECEPTION.snr_db * 4.0) as u8]]);
+            Stimulus::Heard(frame, reception) if self.is_on_air(around) => {
+                around.say(0x23, &[&[(reception.rssi_dbm + 157.0) as u8]]);
+                around.say(0x24, &[&[(reception.snr_db * 4.0) as i8 as u8]]);
                 around.say(0x00, &[&frame]);
             }
             Stimulus::Left if self.statistics_at.is_some() => self.tell_statistics(around),

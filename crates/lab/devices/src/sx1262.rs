@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_kiss::framing::Frame;
+use harbor_modem::Reception;
 use harbor_region::{ModemKind, Tuning};
 use harbor_sx1262::remote;
 
@@ -16,6 +17,8 @@ const RX_DONE: u16 = 0x02;
 const PREAMBLE: u16 = 0x04;
 const HEADER_VALID: u16 = 0x10;
 const CRC_ERROR: u16 = 0x40;
+const CAD_DONE: u16 = 0x80;
+const CAD_DETECTED: u16 = 0x100;
 const SYNC_WORD: [(u16, u8); 2] = [(0x0740, 0x14), (0x0741, 0x24)];
 /// A register and its bit that must be set to hear the usual IQ. RNode's firmware says that each
 /// SetPacketParams undoes it.
@@ -38,6 +41,8 @@ pub(crate) struct Sx1262 {
     is_lora: bool,
     tuning: Tuning,
     is_low_rate: bool,
+    power_dbm: i8,
+    reception: Reception,
     /// The preamble's symbols, the header's kind, the length, the CRC and the IQ.
     packet: (u16, u8, u8, u8, u8),
     registers: BTreeMap<u16, u8>,
@@ -65,6 +70,8 @@ impl Sx1262 {
             is_lora: false,
             tuning: UNTUNED,
             is_low_rate: false,
+            power_dbm: 0,
+            reception: RECEPTION,
             packet: (0, 0, 0, 0, 0),
             registers: (0x0320..).zip(*b"SX1261 V2D 2D02").chain(SYNC_WORD).collect(),
             buffer: [0; 256],
@@ -117,7 +124,7 @@ impl Sx1262 {
             [0x12, ..] => (2, self.flags.to_be_bytes().to_vec()),
             [0x13, ..] => (2, vec![self.received.0, self.received.1]),
             [0x14, ..] => {
-                (2, [RECEPTION.rssi_dbm * -2.0, RECEPTION.snr_db * 4.0].map(|db| db as u8).to_vec())
+                (2, vec![(self.reception.rssi_dbm * -2.0) as u8, (self.reception.snr_db * 4.0) as i8 as u8])
             }
             [0x1D, high, low, ..] => {
                 let addresses = (u16::from_be_bytes([high, low])..=u16::MAX).take(command.len());
@@ -147,21 +154,33 @@ impl Sx1262 {
             [0x0E, offset, ref bytes @ ..] => self.fill_buffer(offset, bytes),
             _ if self.mode == Mode::Tx => {}
             [0x80, _] => self.set_mode(Mode::Standby),
-            [0x82, 0xFF, 0xFF, 0xFF] => self.set_mode(Mode::Rx),
+            [0x82, 0xFF, 0xFF, 0xFF] => {
+                around.move_to(self.tuning, self.power_dbm);
+                self.set_mode(Mode::Rx);
+            }
             [0x83, _, _, _] => {
                 let frame = Bytes::from(self.in_buffer(self.tx_base, self.packet.2.into()));
                 let key_up = around.draw(around.profile.timing.key_up, frame.len());
+                around.move_to(self.tuning, self.power_dbm);
                 around.send(frame, key_up, self.is_tuned(around));
                 self.set_mode(Mode::Tx);
+            }
+            [0xC5] if self.mode == Mode::Standby => {
+                let has_found = around.air.scan(around.now, around.member) && !self.has_low_gain;
+                let flags = if has_found { CAD_DONE | CAD_DETECTED } else { CAD_DONE };
+                self.ending = Some((around.now + around.sense(self.tuning) / 2, flags));
             }
             [0x84, 0x04] if self.mode == Mode::Standby => {
                 self.has_low_gain = false;
                 self.set_mode(Mode::Sleep);
             }
+            // A frequency or a rate is taken only in standby.
+            [0x86 | 0x8B, ..] if self.mode == Mode::Rx => {}
+            [0x8E, dbm, _] => self.power_dbm = dbm as i8,
             [0x86, a, b, c, d] => {
                 let hz = f64::from(u32::from_be_bytes([a, b, c, d])) * FREQUENCY_STEP_HZ;
-                let channel = around.tuning.map(|tuning| tuning.frequency_hz);
-                let near = channel.filter(|&channel| (f64::from(channel) - hz).abs() < FREQUENCY_STEP_HZ);
+                let mut planned = (0..).map_while(|side| Some(around.channel.tuning_on(side)?.frequency_hz));
+                let near = planned.find(|&channel| (f64::from(channel) - hz).abs() < FREQUENCY_STEP_HZ);
                 self.tuning.frequency_hz = near.unwrap_or(hz as u32);
             }
             [0x8A, kind] => self.is_lora = kind == 0x01,
@@ -211,11 +230,12 @@ impl Device for Sx1262 {
                     self.raise(flags, around);
                 }
                 let header_ends = self.tuning.symbol() * (4 * u32::from(self.packet.0) + 49) / 4;
-                let header_at = around.now + header_ends.saturating_sub(around.profile.timing.sense);
+                let header_at = around.now + header_ends.saturating_sub(around.sense(self.tuning));
                 (self.is_locked, self.header_at) = (true, Some(header_at));
                 self.raise(PREAMBLE, around);
             }
-            Stimulus::Heard(frame) if self.is_locked => {
+            Stimulus::Heard(frame, reception) if self.is_locked => {
+                self.reception = reception;
                 self.received = (frame.len() as u8, self.received.1.wrapping_add(self.received.0));
                 self.fill_buffer(self.received.1, &frame);
                 self.end(HEADER_VALID | RX_DONE, around);

@@ -1,4 +1,5 @@
 //! Checks that each of a node's accounts equals a recount, and that the recount justifies each refusal for quota.
+//! A node that reports a breach of its other invariants fails too.
 //!
 //! The limits here are the manual's, and share no code with the node's.
 
@@ -29,11 +30,14 @@ impl Accounts {
         self.is_on && self.next_looks.get(&node).is_none_or(|&next| next <= at)
     }
 
-    pub fn look(&mut self, at: Duration, node: NodeId, Books { miscount, refusals }: &Books) {
+    pub fn look(&mut self, at: Duration, node: NodeId, Books { miscount, breach, refusals }: &Books) {
         self.next_looks.insert(node, at + LOOK_EVERY);
         let miscount = miscount.map(|account| format!("had miscounted {account}"));
         let refusal = refusals.iter().find(|it| !is_justified(it)).map(|it| format!("had room for {it:?}"));
-        self.fault = self.fault.take().or(miscount.or(refusal).map(|what| (at, node, what)));
+        self.fault = self
+            .fault
+            .take()
+            .or(miscount.or(breach.map(String::from)).or(refusal).map(|what| (at, node, what)));
     }
 }
 

@@ -45,8 +45,8 @@ pub struct Audit<'a> {
     receipts: BTreeSet<ReceiptPrint>,
     deliveries: BTreeMap<(NodeId, u64), Name>,
     mailboxes: BTreeSet<Mailbox>,
-    /// A node may readdress a call to a colleague of its dispatcher, or send a train for some texts. Each such form,
-    /// with each bundle that it stands for.
+    /// A node may readdress a call to a colleague of its dispatcher, shed it to another desk, or send a train for some texts.
+    /// Each such form, with each bundle that it stands for.
     forms: BTreeSet<(Name, Name)>,
     disks: BTreeMap<NodeId, Holdings>,
     has_changed: bool,
@@ -248,11 +248,14 @@ impl Tap for Audit<'_> {
                 self.forms.extend(train.earlier.iter().chain([&envelope.id()]).map(|&id| (form, name(id))));
             }
             ToNode::Submit(Submit { envelope, .. }) => {
-                let colleagues = self.mailboxes.iter().filter(|mailbox| mailbox.home == envelope.to.home);
-                let forms = Call::of(envelope).into_iter().flat_map(|call| {
-                    Vec::from_iter(colleagues.clone().map(|&to| name(call.readdress(envelope, to).id())))
-                });
-                self.forms.extend(Vec::from_iter(forms.map(|form| (form, name(envelope.id())))));
+                if let Some(call) = Call::of(envelope) {
+                    let mut shed = call.clone();
+                    shed.note_shed();
+                    let colleagues = self.mailboxes.iter().filter(|it| it.home == envelope.to.home);
+                    let forms = colleagues.map(|&to| call.readdress(envelope, to));
+                    let forms = forms.chain(self.mailboxes.iter().map(|&to| shed.readdress(envelope, to)));
+                    self.forms.extend(forms.map(|form| (name(form.id()), name(envelope.id()))));
+                }
             }
             ToNode::Release(id) => {
                 self.trail.released.insert(name(*id));
@@ -267,7 +270,7 @@ impl Tap for Audit<'_> {
 
     fn to_app(&mut self, at: Duration, node: NodeId, packet: &mut ToApp) {
         match packet {
-            ToApp::Saved(id) => {
+            ToApp::Saved { id, .. } => {
                 self.trail.released.remove(&name(*id));
                 self.has_changed |= !self.excused.contains(&name(*id)) && self.owed.insert(name(*id));
             }

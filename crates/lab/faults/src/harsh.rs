@@ -47,9 +47,6 @@ pub enum Harsh {
     /// before a release. See journal/news-on-links.md.
     SlowLinks,
     /// It draws nothing, and checks that a saved message gets to a second disk within about a minute.
-    ///
-    /// It is off by default, as about one seed in a hundred still fails it. Turn it on after a change to custody or the
-    /// mirror. See journal/second-copies.md.
     SecondDisks,
     /// It draws nothing, and checks that mail doesn't wait while links lead to its recipient, and that links fall idle.
     ///
@@ -61,16 +58,28 @@ pub enum Harsh {
     /// As `Borders`, and those who cross one still call.
     Travellers,
     /// It draws nothing, and checks that accounts equal a recount, which justifies each refusal for quota.
-    ///
-    /// It and the next three are off by default, so that seeds keep their stories. Turn them on after a change to custody or
-    /// admission. See journal/checks/accounts.md.
     Accounts = 48,
     /// Mail for absent residents fills some stores to 40 to 80%.
+    ///
+    /// It and the next two are off by default, so that seeds keep their stories. Turn them on after a change to custody or
+    /// admission. See journal/checks/accounts.md.
     FullStores,
     /// Files of up to half a store.
     LargeFiles,
     /// Plans lower the nodes' quotas during the faults, and a last one restores them.
     Quotas,
+    /// It draws nothing, and checks that no emergency or call waits for over a minute with a way open.
+    ///
+    /// It is off by default, as some seeds still fail it. Turn it on after a change to routing, the radio, whereabouts or
+    /// calls. See journal/stalls.md.
+    Stalls = 64,
+    /// It draws nothing, and checks that no text waits for two hours with a way open and air to spare.
+    ///
+    /// It is off by default, as a text that faults have destroyed unseen is sent again only after that long. Turn it on
+    /// after a change to routing, whereabouts or repair. See journal/stalls.md.
+    TextStalls,
+    /// Most channels whose modems can retune have side turns, on paths that fade. Some frequencies are jammed.
+    Sides = 80,
 }
 
 impl std::str::FromStr for Harsh {
@@ -95,10 +104,13 @@ impl std::str::FromStr for Harsh {
             "full-stores" => Ok(Self::FullStores),
             "large-files" => Ok(Self::LargeFiles),
             "quotas" => Ok(Self::Quotas),
+            "stalls" => Ok(Self::Stalls),
+            "text-stalls" => Ok(Self::TextStalls),
+            "sides" => Ok(Self::Sides),
             "waits" => Ok(Self::Waits),
             "slow-links" => Ok(Self::SlowLinks),
             _ => Err(
-                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks, accounts, full-stores, large-files, quotas, waits, splits, travellers or borders",
+                "expected clocks, restores, callers, disks, takers, check-ins, groups, pockets, crowds, slow-links, second-disks, accounts, full-stores, large-files, quotas, waits, stalls, text-stalls, sides, splits, travellers or borders",
             ),
         }
     }

@@ -9,6 +9,7 @@
 //! | `harsh` | Draws the faults that can be left out of a trial |
 //! | `roaming` | Draws the phones that come and go, and the crowds |
 //! | `pressure` | Draws full stores and large files |
+//! | `sides` | Draws side turns, fades and jammers |
 //! | `borders` | Deals the region out among counties |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
@@ -34,6 +35,7 @@ mod pressure;
 mod roaming;
 mod script;
 mod second_disk;
+mod sides;
 mod spells;
 mod terrain;
 mod traffic;
@@ -59,12 +61,22 @@ pub fn play_seeds(
     threads: NonZeroUsize,
     watch: impl Fn(u64, &Result<Pass, Failure>) + Sync,
 ) -> Vec<(u64, Result<Pass, Failure>)> {
-    let seeds = Mutex::new(seeds);
-    let work = || {
-        let turns = std::iter::from_fn(|| seeds.lock().ok()?.next());
-        let verdicts = turns.map(|seed| (seed, Trial::draw(seed).with(harsh).play()));
-        verdicts.inspect(|(seed, verdict)| watch(*seed, verdict)).collect::<Vec<_>>()
-    };
+    side_by_side(seeds, threads, |seed| {
+        let verdict = Trial::draw(seed).with(harsh).play();
+        watch(seed, &verdict);
+        (seed, verdict)
+    })
+}
+
+/// The results are in no order. These threads are our own, as one of rayon's would begin further trials inside one that
+/// waits for the simulator's.
+pub fn side_by_side<T, R: Send>(
+    trials: impl Iterator<Item = T> + Send,
+    threads: NonZeroUsize,
+    play: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let trials = Mutex::new(trials);
+    let work = || std::iter::from_fn(|| trials.lock().ok()?.next()).map(&play).collect::<Vec<_>>();
     std::thread::scope(|scope| {
         let workers: Vec<_> = (0..threads.get()).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().expect("a trial catches its panics")).collect()

@@ -51,6 +51,13 @@ pub struct Settings {
     pub checks_waits: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_accounts: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_stalls: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_text_stalls: bool,
+    /// A region with side turns otherwise has usual ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_poor_paths: bool,
     /// For each plan in turn, the nodes' quotas as a percentage of their first. Later plans have all of that.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub quota_percents: Vec<u8>,
@@ -82,6 +89,7 @@ impl Settings {
             sync_time: Duration::from_millis(self.sync_ms),
             modem_jitter: Duration::from_millis(self.modem_jitter_ms),
             lost_duty_records: self.lost_duty_records.clone(),
+            paths: self.has_poor_paths.then_some(harbor_sim::Propagation::Poor),
             ..Options::default()
         }
     }
@@ -152,7 +160,7 @@ impl Script {
             return Err(Failure::Broken(format!("at {at:?}, {} {what}", scenario.region.node(*node).name)));
         }
         let lapse = audit.second_disks.lapse.filter(|_| self.settings.checks_second_disks);
-        let pass = judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices)?;
+        let pass = judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), &self.settings)?;
         let Some(Lapse { at, node, bundle }) = lapse else { return Ok(pass) };
         Err(Failure::OneDisk {
             at,

@@ -11,7 +11,7 @@ use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
 use crate::pressure::{self, Pair};
 use crate::script::CALM;
-use crate::{Failure, Pass, Script, Settings, Target, borders, families, roaming, terrain, traffic};
+use crate::{Failure, Pass, Script, Settings, Target, borders, families, roaming, sides, terrain, traffic};
 
 #[derive(Clone)]
 pub struct Trial {
@@ -71,7 +71,10 @@ impl Trial {
             untold: Vec::new(),
             checks_second_disks: false,
             checks_waits: false,
+            checks_stalls: false,
+            checks_text_stalls: false,
             checks_accounts: false,
+            has_poor_paths: false,
             quota_percents: Vec::new(),
             device_clocks: Vec::new(),
             lost_duty_records: {
@@ -124,6 +127,13 @@ impl Trial {
                 Harsh::Borders | Harsh::Splits | Harsh::Travellers => {}
                 Harsh::Accounts => self.settings.checks_accounts = true,
                 Harsh::FullStores | Harsh::LargeFiles | Harsh::Quotas => {}
+                Harsh::Stalls => self.settings.checks_stalls = true,
+                Harsh::Sides if self.modem.retunes() && dice.chance(0.8) => {
+                    self.settings.has_poor_paths = dice.chance(0.3);
+                    self.episodes.extend(sides::draw(dice, &mut self.region, storm));
+                }
+                Harsh::Sides => {}
+                Harsh::TextStalls => self.settings.checks_text_stalls = true,
                 Harsh::Waits => self.settings.checks_waits = true,
                 Harsh::SlowLinks => self.slow_down(dice),
                 Harsh::SecondDisks => self.settings.checks_second_disks = true,

@@ -12,6 +12,7 @@ use harbor_scenario::{
 };
 use harbor_sim::{HOP, Outcome};
 
+use crate::Settings;
 use crate::trail::Trail;
 
 /// No trial's traffic can fill a store of this size.
@@ -22,6 +23,8 @@ pub struct Pass {
     pub messages: usize,
     /// When the last message was first shown or first reported delivered.
     pub settled: Duration,
+    /// A change that only tidies the code must leave this as it was.
+    pub history: Digest,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +45,8 @@ pub enum Failure {
     OneDisk { at: Duration, node: String, bundle: u32 },
     #[error("at {at:?}, {node} had held bundle {bundle:08x} for {wait:?} while links led to its recipient")]
     Waited { at: Duration, node: String, bundle: u32, wait: Duration },
+    #[error("{0}")]
+    Stalled(String),
     #[error("{0} was still busy hours into the calm")]
     Undrained(String),
     #[error("the files of {0} outgrew its quota")]
@@ -88,8 +93,10 @@ pub(crate) fn judge(
     outcome: &Outcome,
     departed: &[ResidentId],
     trail: &Trail,
-    harbor_sim::Devices { clock_steps, untold, .. }: harbor_sim::Devices,
+    settings: &Settings,
 ) -> Result<Pass, Failure> {
+    let (harbor_sim::Devices { clock_steps, untold, .. }, fails_stalls) =
+        (settings.options().devices, settings.checks_stalls);
     let prospects = Prospects::read(scenario)?.with_those_of_apps(&outcome.history);
     let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed, trail)?;
     let (scenario, history) = &crate::calls::without_hopeless(scenario, &outcome.history, &abandoned, trail)?;
@@ -97,7 +104,8 @@ pub(crate) fn judge(
     let full_stores =
         prospects.fills_disks || nodes.iter().any(|node| node.storage_bytes < AMPLE_STORE_BYTES);
     let clock_steps = clock_steps.iter().map(|step| (step.at, step.resident, step.shift_s)).collect();
-    let options = harbor_check::Options { full_stores, untold, clock_steps, ..Default::default() };
+    let options =
+        harbor_check::Options { full_stores, untold, clock_steps, fails_stalls, ..Default::default() };
     let report = harbor_check::check(scenario, history, &outcome.summary, options)?;
     let is_excused = |fault| fault == Fault::NothingAnswered && prospects.has_no_sender(departed);
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {
@@ -114,7 +122,15 @@ pub(crate) fn judge(
             .and(prospects.judge(history, departed, trail))
             .and_then(|pass| match report.figures.get("lists_apart") {
                 Some(count) if count > 0.0 => Err(Failure::ListsApart(count as usize)),
-                _ => Ok(pass),
+                _ => report.stalled.map_or(Ok(pass), |it| Err(Failure::Stalled(it.example))),
+            })
+            .and_then(|pass| {
+                match report.figures.get("stalled_texts").filter(|_| settings.checks_text_stalls) {
+                    Some(count) if count > 0.0 => {
+                        Err(Failure::Stalled(format!("{count} texts waited for two hours with a way open")))
+                    }
+                    _ => Ok(pass),
+                }
             }),
     }
 }
@@ -239,6 +255,10 @@ impl Prospects {
                 return Err(Failure::Unreceipted(id.clone()));
             }
         }
-        Ok(Pass { messages: self.messages.len(), settled })
+        Ok(Pass {
+            messages: self.messages.len(),
+            settled,
+            history: Digest::of(format!("{history:?}").as_bytes()),
+        })
     }
 }

@@ -4,6 +4,7 @@
 
 mod land;
 mod people;
+mod register;
 mod script;
 mod stories;
 mod texts;
@@ -17,7 +18,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use stories::own::{BURST, TooFewResidents, storm_on};
-use stories::{alerts, calls, county, real, small, strains};
+use stories::{alerts, calls, county, real, small, strains, weeks};
 
 /// A hurricane takes cities too, so a region this large has more people for each node than Harbor Reach.
 const DENSE_FROM_NODES: usize = 1000;
@@ -114,6 +115,8 @@ pub enum Story {
     Pockets,
     /// Phones in pockets, dark nights and destroyed gateways together
     RealStorm,
+    /// Three weeks on batteries and panels, with two trucks to a valley that gets a satellite terminal on the tenth day
+    Weeks,
 }
 
 /// How to tell a story. The default is on the grid, at the story's usual size.
@@ -137,6 +140,12 @@ pub struct Variant {
     /// Deal the districts out to this many operators, who have treaties with their neighbours
     #[arg(long)]
     pub counties: Option<usize>,
+    /// For this many hours, residents post in the register and look others up: 30,000 and 12,000 times in a county of 40,000
+    #[arg(long, value_name = "HOURS")]
+    pub register: Option<f64>,
+    /// The length of the story `weeks`, in place of 21
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=90))]
+    pub days: Option<u32>,
     /// Leave the fault out of a real storm's story, and send the same messages
     #[arg(long = "control")]
     pub is_control: bool,
@@ -154,6 +163,10 @@ pub enum VariantError {
     Counties(usize),
     #[error("--satellites is a share of the districts, from 0 to 1")]
     Satellites,
+    #[error("--register is more than no hours, and at most the story's length")]
+    Register,
+    #[error("only the scenario weeks takes --days, and it has a satellite terminal of its own")]
+    Weeks,
     #[error("the scenario {0} has no control; only those of a real storm do")]
     NoControl(Story),
 }
@@ -182,10 +195,15 @@ impl Story {
             Err(VariantError::Residents)
         } else if satellites.is_some_and(|share| !(0.0..=1.0).contains(&share)) {
             Err(VariantError::Satellites)
+        } else if if self == Self::Weeks { satellites.is_some() } else { variant.days.is_some() } {
+            Err(VariantError::Weeks)
         } else if is_control && !self.has_control() {
             Err(VariantError::NoControl(self))
         } else {
             let mut scenario = self.tell(variant);
+            if let Some(hours) = variant.register {
+                scenario = register::add(scenario, hours, variant.seed).ok_or(VariantError::Register)?;
+            }
             if let Some(count) = counties {
                 scenario.counties =
                     land::counties(&scenario.region, count).map_err(VariantError::Counties)?;
@@ -216,7 +234,7 @@ impl Story {
             StormThird | Pests | Siege | Hotline | MuteGateways => Some(250),
             LostGateways | LostGatewaysLater | LostHomes | BusyGateway | LostRadios => Some(250),
             Nights | Shelter | Pockets => Some(250),
-            WipedHomes | RealStorm => Some(100),
+            WipedHomes | RealStorm | Weeks => Some(100),
             Coast => Some(300),
             Storm | StormCrashes | StormLong | Calls | CallsUntaken | Alerts | Evacuation | Ferry | Quiet
             | ThreeDays | Front | CheckIns => Some(county::NODES),
@@ -224,7 +242,10 @@ impl Story {
         }
     }
 
-    fn tell(self, Variant { seed, map, nodes, residents, satellites, is_control, .. }: Variant) -> Scenario {
+    fn tell(
+        self,
+        Variant { seed, map, nodes, residents, satellites, days, is_control, .. }: Variant,
+    ) -> Scenario {
         let nodes = nodes.or(self.usual_nodes()).unwrap_or_default();
         let is_dense = self == Self::Thousand || nodes >= DENSE_FROM_NODES && self != Self::Coast;
         let residents = residents.or(is_dense.then_some(DENSE_RESIDENTS_EACH_NODE * nodes));
@@ -275,6 +296,7 @@ impl Story {
             Self::WipedHomes => real::wiped_homes(county()),
             Self::Pockets => real::pockets(county()),
             Self::RealStorm => real::real_storm(county()),
+            Self::Weeks => weeks::weeks(map, nodes, residents, days.unwrap_or(weeks::DAYS), rng()),
         };
         scenario.region.name = self.to_string();
         scenario

@@ -9,7 +9,7 @@ use harbor_region::{ChannelId, ModemKind, Region};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Air, AirEvent, Cables, Profile, Toward};
+use crate::{Air, AirEvent, Cables, Profile, Spectrum, Toward};
 
 /// KISS's two FENDs and command byte.
 const FRAMING_BYTES: usize = 3;
@@ -50,6 +50,12 @@ impl Ether {
         }
     }
 
+    /// See [`Air::join`].
+    pub fn within(mut self, spectrum: &Spectrum) -> Self {
+        self.air.join(spectrum);
+        self
+    }
+
     /// A modem that gains power tells its node that it is attached.
     pub fn set_power(&mut self, now: Instant, member: usize, is_on: bool) {
         self.cables.unplug(member);
@@ -76,7 +82,9 @@ impl Ether {
                 frame.len() + FRAMING_BYTES
             }
             ModemCommand::Replace(frame) => frame.len() + FRAMING_BYTES,
-            ModemCommand::Withdraw => SHORT_MESSAGE_BYTES,
+            ModemCommand::Withdraw | ModemCommand::Tune(_) | ModemCommand::Watch | ModemCommand::Doubt => {
+                SHORT_MESSAGE_BYTES
+            }
         };
         if self.cables.is_instant() {
             self.air.handle(now, member, command);
@@ -114,17 +122,17 @@ impl Ether {
         let bytes = match &event {
             ModemEvent::Left if !self.spec.reports_end() => return,
             _ if self.cables.is_instant() => return self.reach_node(member, event),
-            ModemEvent::Heard(frame) if self.spec.kind == ModemKind::RNode => {
+            ModemEvent::Heard(frame, _) if self.spec.kind == ModemKind::RNode => {
                 frame.len() + FRAMING_BYTES + SHORT_MESSAGE_BYTES
             }
-            ModemEvent::Heard(frame) => frame.len() + FRAMING_BYTES,
+            ModemEvent::Heard(frame, _) => frame.len() + FRAMING_BYTES,
             _ => SHORT_MESSAGE_BYTES,
         };
         self.cables.send(now, member, Toward::Node, bytes, Message::Event(event), &mut self.rng);
     }
 
     fn reach_node(&mut self, member: usize, event: ModemEvent) {
-        if let ModemEvent::Heard(frame) = &event {
+        if let ModemEvent::Heard(frame, _) = &event {
             self.revise(member, |estimate, _| estimate.handle_heard(frame.len()));
         }
         self.events.push_back(AirEvent::Modem { member, event });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_modem::{Delay, Spec, Timing};
+use harbor_modem::{Delay, Dial, Spec, Timing};
 use harbor_region::{Channel, ModemKind, Region};
 use rand::{Rng, RngExt};
 
@@ -30,10 +30,11 @@ pub enum Assumed {
     Cable,
     CableEachByte,
     CableJitter,
+    Retune,
 }
 
 impl Assumed {
-    pub const WORDS: [(&str, Self); 9] = [
+    pub const WORDS: [(&str, Self); 10] = [
         ("sense", Self::Sense),
         ("key-up", Self::KeyUp),
         ("key-up-byte", Self::KeyUpEachByte),
@@ -43,6 +44,7 @@ impl Assumed {
         ("cable", Self::Cable),
         ("cable-byte", Self::CableEachByte),
         ("cable-jitter", Self::CableJitter),
+        ("retune", Self::Retune),
     ];
 }
 
@@ -52,6 +54,11 @@ impl Profile {
         let spec = Spec::of(channel);
         let enforces_duty = channel.radio.modem.is_none_or(|kind| kind == ModemKind::Ideal);
         Self { spec, timing: spec.timing, needs_preamble: spec.kind.is_lora(), enforces_duty }
+    }
+
+    /// From the start of a frame on that dial until others notice it. Each rung halves a symbol.
+    pub fn sense(&self, dial: Dial) -> Duration {
+        self.timing.sense / (1 << dial.rung)
     }
 
     /// For how long a frame changes nothing at any other modem, which is until it is sensed. `None` if it can spoil
@@ -66,7 +73,7 @@ impl Profile {
 
     /// Makes the modem slower than its nodes believe.
     pub fn double(&mut self, number: Assumed) {
-        let Timing { sense, key_up, clear, cable } = &mut self.timing;
+        let Timing { sense, key_up, clear, cable, retune } = &mut self.timing;
         *match number {
             Assumed::Sense => sense,
             Assumed::KeyUp => &mut key_up.fixed,
@@ -77,6 +84,7 @@ impl Profile {
             Assumed::Cable => &mut cable.fixed,
             Assumed::CableEachByte => &mut cable.each_byte,
             Assumed::CableJitter => &mut cable.jitter,
+            Assumed::Retune => &mut retune.fixed,
         } *= 2;
     }
 }

@@ -63,7 +63,7 @@ impl Bench {
     fn run_to(&mut self, at_ms: u64) {
         while let Some(event) = self.air.poll(ms(at_ms)) {
             match event {
-                AirEvent::Modem { member, event: ModemEvent::Heard(frame) } => {
+                AirEvent::Modem { member, event: ModemEvent::Heard(frame, _) } => {
                     self.heard[member].push(frame[0])
                 }
                 AirEvent::Modem { member, .. } => self.left[member] += 1,

@@ -46,7 +46,7 @@ impl Addition {
         let antenna = |site: NodeId| ground.survey.premises[site.index()].antenna;
         match self {
             Self::Wifi(_) => {
-                let (island_of, _) = region.components(Link::is_lasting);
+                let (island_of, _) = region.components(|link| region.is_lasting(link));
                 (island_of[ends[0].index()] != island_of[ends[1].index()]).then_some(())?;
                 grown.links.push(Link::usual(region.unused_name(ends), ends, Medium::Wifi));
             }

@@ -1,6 +1,7 @@
 //! The order of the work: judge the region as it is, design or grow a better one, and judge that.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::model::{Demand, Flow};
 use crate::spares::{self, Spare};
 use crate::storm::Storm;
 use crate::trial::{Bench, PROGRESS_STEPS, Trial, Variant, join};
-use crate::{Ground, Progress, Waits, Watcher};
+use crate::{DarkDays, Ground, Progress, Waits, Watcher};
 
 /// A simulation of either size takes about a minute. A larger one is shortened to fit.
 const NODE_HOURS_A_TRIAL: f64 = 375.0;
@@ -30,6 +31,8 @@ const FEWEST_FRAMES_A_WINDOW: f64 = 10.0;
 /// The flow model's waits are up to twice the simulator's, so a draft with this mean is sure to fail.
 const HOPELESS_WAIT_S: f64 = 2.0 * TEXT_MEDIAN_S;
 const HOPELESS_SHORTENING: u32 = 4;
+/// One thread must play all of a draft's channel, and with more modems than this it would take longer than the design.
+const MOST_DRAFT_MODEMS: usize = 1000;
 const SPARES_SHOWN: usize = 5;
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
@@ -44,6 +47,8 @@ pub struct Findings {
     pub losses: Vec<Loss>,
     /// What more could be added to it.
     pub spares: Vec<Spare>,
+    /// `None` if no site states a battery.
+    pub dark_days: Option<DarkDays>,
     /// How many times shorter the storm was in which variants were compared.
     pub shortening: u32,
 }
@@ -128,7 +133,10 @@ impl Assessment {
     fn of(ground: &Ground, demand: &Demand, region: Region, mut trial: Trial) -> Self {
         limits::forget_unlimited_duty(&region, &mut trial.summary);
         let stranded = Isolation::of(&region, &ground.survey.dispatch_sites()).always;
-        let floor = if trial.waits.text_p99_s > TEXT_P99_S { Floor::of(&region, demand) } else { None };
+        let floor = (trial.waits.text_p99_s > TEXT_P99_S).then(|| region.clone()).and_then(|mut signed| {
+            harbor_setup::give_side_turns(&mut signed, &ground.survey);
+            Floor::of(&signed, demand)
+        });
         Self { stranded, floor, limits: limits::find(&region, &trial), region, trial }
     }
 
@@ -141,19 +149,20 @@ pub fn plan(ground: Ground, watcher: &Watcher) -> anyhow::Result<Findings> {
     watcher(Progress::Stage("Making up the residents and their messages".into()));
     let (storm, jobs) = (Storm::on(&ground, ground.options.seed)?, ground.options.jobs.get());
     let shortening = ground.options.shortening.map_or_else(|| fitting_shortening(&ground), u32::from);
-    let whole = Bench { ground: &ground, storm: &storm, watcher, jobs: &|| jobs };
-    let (short, demand) = (Bench { storm: &storm.shortened(shortening), ..whole }, storm.demand());
+    let whole = Bench { ground: &ground, storm: &storm, watcher, jobs: &|| jobs, threads: 1 };
+    let (short, demand) = (Bench { storm: &storm.shortened(shortening), ..whole }, Arc::clone(&storm.demand));
 
     let (today, Outcome { method, region, spares, trial, losses }) =
         judge_and_propose(&whole, &short, &demand)?;
     let gaps = ground.bridges(&groups_without_fiber(&region));
     let more_spares = spares::best(&region, &ground, SPARES_SHOWN).0;
+    let dark_days = DarkDays::of(&ground, &region);
     let today = Assessment::of(&ground, &demand, ground.region().clone(), today);
     let planned = method.map(|method| {
         let network = Assessment::of(&ground, &demand, region, trial.unwrap_or_else(|| today.trial.clone()));
         Planned { network, method, spares }
     });
-    Ok(Findings { ground, today, planned, gaps, losses, spares: more_spares, shortening })
+    Ok(Findings { ground, today, planned, gaps, losses, spares: more_spares, dark_days, shortening })
 }
 
 /// Plays the region as it is, and proposes another unless there is no need.
@@ -196,6 +205,10 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
         anyhow::Ok(Outcome { method: Some(method), region, spares: spares.len(), trial, losses })
     };
 
+    let is_vast = region.channels.iter().any(|channel| channel.members.len() > MOST_DRAFT_MODEMS);
+    if options.steps != Some(0) && spectrum.is_some() && is_draft(ground) && is_vast {
+        return Ok((whole.leave_unplayed(&Variant::of(region.clone())), propose(short, None)?));
+    }
     let mut played = None;
     // Where both take long, the proposal doesn't wait to hear whether it is wanted.
     if options.steps != Some(0) && (spectrum.is_some() || short.storm.shortening > 1) {
@@ -264,7 +277,7 @@ fn is_draft(ground: &Ground) -> bool {
     ground.options.retune.is_none() && may_match && homes.all(|site| members.contains(&site))
 }
 
-/// Plays the storm of `whole` on `region` on one core, while `work` has the bench `short` with the others.
+/// Plays the storm of `whole` on `region` as one job, while `work` has the bench `short` with the others.
 fn beside<T>(
     whole: &Bench,
     region: &Region,
@@ -276,7 +289,7 @@ fn beside<T>(
     std::thread::scope(|scope| {
         let report = |steps| _ = steps_done.fetch_add(steps, Ordering::Relaxed);
         let playing = scope.spawn(move || {
-            let mut trial = whole.play(&variant, &report)?;
+            let mut trial = Bench { threads: jobs, ..*whole }.play(&variant, &report)?;
             whole.settle(region, &mut trial).map(|()| trial)
         });
         let wait = || {

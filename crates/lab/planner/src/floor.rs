@@ -5,7 +5,7 @@
 //! the search only raises it, by making dearer what was fullest.
 
 use harbor_generate::BURST;
-use harbor_region::{ChannelId, Region};
+use harbor_region::{Channel, ChannelId, Region, Sides};
 use rayon::prelude::*;
 
 use crate::goal::TEXT_P99_S;
@@ -49,8 +49,10 @@ struct Market {
 }
 
 impl Floor {
-    /// `None` unless it is over what the test allows.
+    /// `None` unless it is over what the test allows. Side turns have none, as no plan knows how quick their signals make them.
     pub fn of(region: &Region, demand: &Demand) -> Option<Self> {
+        let stays_home = |it: &Channel| it.sides().is_none() || it.sides() == Sides::at_home(it).as_ref();
+        region.channels.iter().all(stays_home).then_some(())?;
         let market = Market::of(region, demand);
         let hourly_s = Vec::from_iter(market.supplies.iter().map(|supply| supply.by(TEXT_P99_S)));
         let (mut fullness, mut best) = (vec![0.0; hourly_s.len()], None::<Self>);

@@ -9,6 +9,7 @@
 //! | `findings` | The order of the work, and what comes of it |
 //! | `ground`, `prices`, `goal` | The sites and their reach, what equipment costs, and the test |
 //! | `storm`, `trial`, `waits` | The people and messages, and the waits that a simulation of them gives |
+//! | `condensing` | A smaller stand-in for thousands of gateways that have no modem |
 //! | `design` | A whole network, from the places and the demand |
 //! | `retune` | More frequencies and faster tunings for the modems of a built network |
 //! | `growth` | Additions to a built network, one at a time |
@@ -16,10 +17,12 @@
 //! | `limits` | The channels and modems that were full |
 //! | `floor` | The wait that no protocol could get under |
 //! | `losses`, `spares` | What the loss of each site does, and the links that would make up for it |
+//! | `power` | Who is cut off on which dark night, and the batteries that would prevent it |
 //! | `page` | The page |
 
 mod addition;
 mod candidates;
+mod condensing;
 mod design;
 mod findings;
 mod floor;
@@ -30,6 +33,7 @@ mod limits;
 mod losses;
 pub mod model;
 mod page;
+mod power;
 mod prices;
 mod retune;
 mod spares;
@@ -47,6 +51,7 @@ pub use ground::Ground;
 pub use limits::Limit;
 pub use losses::{Loss, Outage};
 pub use page::{page, verdict};
+pub use power::{DarkDays, Night, Purchase};
 pub use prices::Prices;
 pub use spares::{Risk, Spare};
 pub use waits::Waits;
@@ -67,6 +72,8 @@ pub struct Options {
     /// The longest new Wi-Fi link and the longest new radio hop. Zero allows none.
     pub wifi_km: f64,
     pub radio_km: Option<f64>,
+    /// How many days the clouds stay, with the mains gone.
+    pub dark_days: usize,
     pub prices: Prices,
     /// For new links and modems.
     pub budget: Option<f64>,

@@ -11,11 +11,15 @@ pub struct Prices {
     /// Both ends of a Wi-Fi link, and what each kilometre adds in larger dishes and taller masts.
     pub wifi: f64,
     pub wifi_km: f64,
+    /// A watt-hour of battery, and a watt of solar panel with its share of the mount and charger.
+    pub battery_wh: f64,
+    pub panel_w: f64,
 }
 
 impl Prices {
     /// Guesses at shop prices in dollars or euros, without labour.
-    pub const GUESSED: Self = Self { node: 150.0, modem: 200.0, wifi: 120.0, wifi_km: 35.0 };
+    pub const GUESSED: Self =
+        Self { node: 150.0, modem: 200.0, wifi: 120.0, wifi_km: 35.0, battery_wh: 0.3, panel_w: 1.5 };
 
     pub fn of_wifi(&self, km: f64) -> f64 {
         self.wifi + self.wifi_km * km

@@ -52,15 +52,17 @@ pub fn best(region: &Region, ground: &Ground, count: usize) -> (Vec<Spare>, Regi
 }
 
 fn next(region: &Region, ground: &Ground) -> Option<Spare> {
-    let candidates =
-        BTreeSet::from_iter(losses(region, ground).iter().take(WORST_LOSSES).flat_map(|(site, lost)| {
-            let others = ground.live_sites().filter(|other| other != site && !lost.contains(other));
+    let candidates = BTreeSet::from_par_iter(
+        losses(region, ground).par_iter().take(WORST_LOSSES).flat_map_iter(|(site, lost)| {
+            let others =
+                ground.live_sites().filter(|other| other != site && lost.binary_search(other).is_err());
             let pairs =
                 others.flat_map(|other| lost.iter().map(move |&one| [one.min(other), one.max(other)]));
             let mut links = Vec::from_iter(pairs.filter(|&ends| ground.can_have_wifi(ends)));
             links.sort_by(|&a, &b| ground.km(a).total_cmp(&ground.km(b)));
             links.into_iter().take(LINKS_A_LOSS)
-        }));
+        }),
+    );
     let (before, prices) = (Risk::of(region, ground), &ground.options.prices);
     let weigh = |ends| Spare { ends, risk: Risk::of(&with_link(region, ends), ground) };
     let spares: Vec<_> = candidates.into_par_iter().map(weigh).collect();
@@ -77,7 +79,7 @@ fn losses(region: &Region, ground: &Ground) -> Vec<(NodeId, Vec<NodeId>)> {
     let desks = ground.survey.dispatch_sites();
     let mut losses = Vec::from_iter(Isolation::of(region, &desks).by_loss);
     losses.retain(|(site, lost)| desks != [*site] && ground.residents_at(lost) > 0);
-    losses.sort_by_key(|(_, lost)| Reverse(ground.residents_at(lost)));
+    losses.sort_by_cached_key(|(_, lost)| Reverse(ground.residents_at(lost)));
     losses
 }
 

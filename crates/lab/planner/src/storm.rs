@@ -1,6 +1,8 @@
 //! One storm's people and messages, which every trial plays alike.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::Class;
@@ -8,19 +10,21 @@ use harbor_generate::{BURST, storm_on};
 use harbor_region::{Link, Medium, NodeId, Plan, Region};
 use harbor_scenario::{Action, Message, ResidentId, Scenario, Step};
 use harbor_setup::groups_without_fiber;
+use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashSet;
 
 use crate::goal::{TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::losses::Outage;
+use crate::model::Demand;
 use crate::{Ground, Options};
 
 /// People write for this long after the cut.
 pub const WRITING: Duration = Duration::from_hours(1);
 
 /// About what a text takes on a link, with its receipt and its second copy.
-const TEXT_BITS: u64 = 8 * 500;
+const TEXT_BITS: f64 = 8.0 * 500.0;
 /// Half of what the test allows the median text.
-const NOTABLE_BACKLOG_S: u64 = TEXT_MEDIAN_S as u64 / 2;
+const NOTABLE_BACKLOG_S: f64 = TEXT_MEDIAN_S / 2.0;
 
 impl Options {
     /// A trial ends with the cut if the last text has had all the time that the test allows it by then. Otherwise the
@@ -43,6 +47,8 @@ pub enum Way {
 pub struct Storm {
     whole: Scenario,
     steps: Vec<Step>,
+    /// In the whole storm, however short this one is.
+    pub demand: Arc<Demand>,
     pub seed: u64,
     /// How many times shorter than the real storm this one is.
     pub shortening: u32,
@@ -55,7 +61,8 @@ impl Storm {
             storm_on(ground.region().clone(), residents, &desks, options.cut, options.settling(), seed)?;
         let mut steps: Vec<_> = whole.timeline()?.collect::<Result<_, _>>()?;
         steps.retain(|step| !matches!(step.action, Action::Send(_)) || step.at < BURST.start + options.cut);
-        Ok(Self { steps, whole, seed, shortening: 1 })
+        let storm = Self { steps, whole, demand: Arc::default(), seed, shortening: 1 };
+        Ok(Self { demand: storm.count_demand(), ..storm })
     }
 
     /// The storm at the same rates for a fraction of the time: one conversation in `times`, on a clock
@@ -74,6 +81,7 @@ impl Storm {
         Self {
             whole: self.whole.clone(),
             steps: steps.collect(),
+            demand: Arc::clone(&self.demand),
             seed: self.seed,
             shortening: self.shortening * times,
         }
@@ -101,7 +109,7 @@ impl Storm {
         sends(&self.steps).filter(|message| message.class != Class::Bulk)
     }
 
-    pub fn demand(&self) -> Vec<([NodeId; 2], f64)> {
+    fn count_demand(&self) -> Arc<Demand> {
         let mut texts = BTreeMap::new();
         self.texts().for_each(|message| *texts.entry(self.homes(message)).or_default() += 1.0);
         texts.into_iter().collect()
@@ -111,7 +119,7 @@ impl Storm {
     pub fn way<'a>(&'a self, region: &Region, outage: Option<Outage>) -> impl Fn(&Message) -> Way + use<'a> {
         let region = outage.map_or_else(|| region.clone(), |outage| outage.what_stands(region));
         let (group_of, plan) = (groups_without_fiber(&region), Plan::unkeyed(region));
-        let quick_part_of = self.quick_parts(&plan);
+        let quick_part_of = self.quick_parts(&plan.region);
         move |message| {
             let [from, to] = self.homes(message).map(|home| outage.map_or(home, |outage| outage.moved(home)));
             if plan.island_of(from) == plan.island_of(to)
@@ -126,36 +134,54 @@ impl Storm {
         }
     }
 
-    /// For each node, its part of the region without the links that are too slow for the storm. Those of one rate and
-    /// island are too slow if all the texts that have no quicker way would keep one of them busy for minutes.
-    fn quick_parts(&self, plan: &Plan) -> Vec<usize> {
-        let region = &plan.region;
-        let lasts = |link: &Link| link.medium != Medium::Fiber && link.window.is_none();
-        let mut fastest_too_slow = BTreeMap::new();
-        for rate_bps in BTreeSet::from_iter(region.links.iter().filter(|it| lasts(it)).map(|it| it.rate_bps))
-        {
-            let (part_of, _) = region.components(|link| lasts(link) && link.rate_bps > rate_bps);
-            let mut bits = BTreeMap::<_, u64>::new();
-            for [from, to] in self.texts().map(|text| self.homes(text)) {
-                if plan.island_of(from) == plan.island_of(to) && part_of[from.index()] != part_of[to.index()]
-                {
-                    *bits.entry(plan.island_of(from)).or_default() += TEXT_BITS * u64::from(self.shortening);
-                }
-            }
-            let filled = bits.into_iter().filter(|&(_, bits)| bits / NOTABLE_BACKLOG_S > rate_bps);
-            fastest_too_slow.extend(filled.map(|(island, _)| (island, rate_bps)));
+    /// For each node, its part of the region without the links that are too slow for the storm. All texts are put on one
+    /// tree of the quickest links, and a link of that is too slow if they would keep it busy for minutes.
+    fn quick_parts(&self, region: &Region) -> Vec<usize> {
+        let count = region.nodes.len();
+        let stands = |link: &Link| !region.node(link.a).revoked && !region.node(link.b).revoked;
+        let lasts = |link: &&Link| link.medium != Medium::Fiber && link.window.is_none() && stands(link);
+        let mut links = Vec::from_iter(region.links.iter().filter(lasts));
+        links.sort_by_key(|link| Reverse(link.rate_bps));
+        let (mut trees, mut neighbours) = (UnionFind::new(count), vec![Vec::new(); count]);
+        for link in links.into_iter().filter(|link| trees.union(link.a.index(), link.b.index())) {
+            neighbours[link.a.index()].push((link.b.index(), link.rate_bps));
+            neighbours[link.b.index()].push((link.a.index(), link.rate_bps));
         }
-        region
-            .components(|it| lasts(it) && Some(&it.rate_bps) > fastest_too_slow.get(&plan.island_of(it.a)))
-            .0
+        // By node: its depth, the node above it, and the rate of the link to that.
+        let mut above = vec![(0, 0, u64::MAX); count];
+        let mut open = Vec::from_iter(
+            (0..count).filter(|&node| trees.find(node) == node).map(|it| (it, (0, it, u64::MAX))),
+        );
+        while let Some((node, up @ (depth, parent, _))) = open.pop() {
+            above[node] = up;
+            let below = neighbours[node].iter().filter(|it| it.0 != parent);
+            open.extend(below.map(|&(next, rate_bps)| (next, (depth + 1, node, rate_bps))));
+        }
+        let mut bits = vec![0.0; count];
+        for &(ends, texts) in self.demand.iter() {
+            let [mut a, mut b] = ends.map(NodeId::index);
+            let is_joined = trees.equiv(a, b);
+            while a != b && is_joined {
+                let deeper = if above[a].0 > above[b].0 { &mut a } else { &mut b };
+                bits[*deeper] += texts * TEXT_BITS;
+                *deeper = above[*deeper].1;
+            }
+        }
+        let mut parts = UnionFind::new(count);
+        for (node, &(_, parent, rate_bps)) in above.iter().enumerate() {
+            if bits[node] / NOTABLE_BACKLOG_S <= rate_bps as f64 {
+                parts.union(node, parent);
+            }
+        }
+        parts.into_labeling()
     }
 
     pub fn messages(&self) -> impl Iterator<Item = &Message> {
         sends(&self.steps)
     }
 
-    /// The storm on this region, with only the messages that need a radio and the acquaintances who
-    /// write those. The rest cost the radios nothing, and the simulator most of its time. Nothing is told of the photos in
+    /// The storm on this region, with only the messages that need a radio, and the people who write or read those
+    /// or must flee. The rest cost the radios nothing, and the simulator most of its time. Nothing is told of the photos in
     /// an outage, and they would keep the run going for hours after the last text.
     pub fn scenario(&self, region: &Region, outage: Option<Outage>) -> Scenario {
         let way = self.way(region, outage);
@@ -166,7 +192,7 @@ impl Storm {
         let mut steps: Vec<_> = self.steps.iter().filter(is_kept).cloned().collect();
         let writing: FxHashSet<_> =
             sends(&steps).map(|sent| (sent.from.min(sent.to), sent.from.max(sent.to))).collect();
-        let contacts = self.whole.contacts.iter().copied().filter(|pair| writing.contains(pair)).collect();
+        let contacts = self.whole.contacts.iter().copied().filter(|pair| writing.contains(pair));
         if let Some(Outage { site, refuge }) = outage {
             let fleeing =
                 (0..).map(ResidentId).zip(&self.whole.residents).filter(|(_, who)| who.home == site);
@@ -177,7 +203,32 @@ impl Storm {
         }
         let mut region = Region { desks: self.whole.region.desks.clone(), ..region.clone() };
         region.channels.iter_mut().for_each(|channel| channel.duty_window /= self.shortening);
-        Scenario::new(region, self.whole.residents.clone(), contacts, steps)
+        self.without_bystanders(region, contacts, steps)
+    }
+
+    /// Numbers those who have a part in the steps afresh, in their old order.
+    fn without_bystanders(
+        &self,
+        region: Region,
+        contacts: impl Iterator<Item = (ResidentId, ResidentId)>,
+        mut steps: Vec<Step>,
+    ) -> Scenario {
+        let mut kept = Vec::from_iter(steps.iter_mut().flat_map(parts).map(|who| *who));
+        kept.sort_unstable();
+        kept.dedup();
+        let number = |who| ResidentId(kept.partition_point(|&other| other < who) as u32);
+        steps.iter_mut().flat_map(parts).for_each(|who| *who = number(*who));
+        let residents = kept.iter().map(|who| self.whole.residents[who.index()].clone()).collect();
+        Scenario::new(region, residents, contacts.map(|(a, b)| (number(a), number(b))).collect(), steps)
+    }
+}
+
+/// The residents that a step of a storm names.
+fn parts(step: &mut Step) -> Vec<&mut ResidentId> {
+    match &mut step.action {
+        Action::Send(Message { from, to, .. }) => vec![from, to],
+        Action::Move { resident, .. } => vec![resident],
+        _ => Vec::new(),
     }
 }
 

@@ -13,6 +13,7 @@ use harbor_region::Region;
 use harbor_scenario::Summary;
 use harbor_sim::Tap;
 
+use crate::condensing::Condensed;
 use crate::losses::Outage;
 use crate::storm::{Storm, WRITING, Way};
 use crate::waits::{Sample, Sent, Waits};
@@ -38,6 +39,8 @@ pub struct Trial {
     pub summary: Summary,
     pub figures: Figures,
     pub waits: Waits,
+    /// Otherwise it was not played, and nothing is known of its waits.
+    pub is_known: bool,
     sample: Sample,
 }
 
@@ -48,6 +51,8 @@ pub struct Bench<'a> {
     pub watcher: &'a Watcher<'a>,
     /// How many simulations may run at once just now.
     pub jobs: &'a (dyn Fn() -> usize + Sync),
+    /// For one simulation of a large region.
+    pub threads: usize,
 }
 
 impl Trial {
@@ -71,15 +76,33 @@ impl Bench<'_> {
             let done = done.fetch_add(steps, Ordering::Relaxed) + steps;
             (self.watcher)(Progress::Share(done as f64 / PROGRESS_STEPS / variants.len() as f64));
         };
-        self.side_by_side(variants, |variant| self.play(variant, &report))
+        let each = Bench { threads: (self.jobs)() / variants.len().max(1), ..*self };
+        self.side_by_side(variants, |variant| each.play(variant, &report))
     }
 
     /// `report` is told of progress, in steps of a thousandth.
     pub(crate) fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
+        Ok(self.trial(self.play_once(variant, None, report)?))
+    }
+
+    /// In place of a trial that would take too long. It passes only if no mail needs a radio.
+    pub fn leave_unplayed(&self, variant: &Variant) -> Trial {
+        let trial = self.trial((Summary::default(), Figures::default(), self.sent(variant)));
+        Trial { is_known: trial.waits.radio_share == 0.0, ..trial }
+    }
+
+    fn trial(&self, (summary, figures, sent): (Summary, Figures, Sent)) -> Trial {
         let mut sample = Sample::new(self.ground.options.cut, self.storm.shortening);
-        let (summary, figures, sent) = self.play_once(variant, None, report)?;
         sample.add(&figures.trips, sent);
-        Ok(Trial { summary, figures, waits: sample.waits(), sample })
+        Trial { summary, figures, waits: sample.waits(), is_known: true, sample }
+    }
+
+    fn sent(&self, variant: &Variant) -> Sent {
+        let (way, mut sent) = (self.storm.way(&variant.region, variant.outage), BTreeMap::new());
+        self.storm
+            .messages()
+            .for_each(|message| *sent.entry((message.class, way(message))).or_insert(0) += 1);
+        sent
     }
 
     /// Where few messages go by radio, one storm can't tell whether 99 in 100 are in time. This plays as many more as
@@ -171,20 +194,33 @@ impl Bench<'_> {
         until: Option<Duration>,
         report: &dyn Fn(u64),
     ) -> anyhow::Result<(Summary, Figures, Sent)> {
-        let scenario = self.storm.scenario(&variant.region, variant.outage);
         let end_s = self.ground.options.cut.as_secs_f64() / f64::from(self.storm.shortening);
         let mut meter = Meter { end_s, steps: 0, report };
-        let (way, mut sent) = (self.storm.way(&variant.region, variant.outage), BTreeMap::new());
-        self.storm
-            .messages()
-            .for_each(|message| *sent.entry((message.class, way(message))).or_insert(0) += 1);
-        // With no mail to play, hours of the nodes' own chatter would show nothing.
-        let until = sent.keys().all(|&(_, way)| way != Way::Radio).then_some(BURST.start).or(until);
-        let options = harbor_sim::Options { seed: self.storm.seed, until, ..Default::default() };
+        let sent = self.sent(variant);
+        // With no mail to play, the nodes' own chatter would show nothing.
+        if sent.keys().all(|&(_, way)| way != Way::Radio) {
+            meter.reach(1.0);
+            return Ok((Summary::default(), Figures::default(), sent));
+        }
+        let mut scenario = self.storm.scenario(&variant.region, variant.outage);
+        harbor_setup::give_side_turns(&mut scenario.region, &self.ground.survey);
+        let apart = Vec::from_iter(variant.outage.iter().flat_map(|it| [it.site, it.refuge]));
+        let condensed = Condensed::of(&scenario.region, &apart);
+        if let Some(condensed) = &condensed {
+            scenario = condensed.scenario(&scenario)?;
+        }
+        let options =
+            harbor_sim::Options { seed: self.storm.seed, until, threads: self.threads, ..Default::default() };
         let played = harbor_sim::play(&scenario, &options, &mut meter).context("the simulation failed")?;
         meter.reach(1.0);
-        let figures =
+        let mut figures =
             harbor_check::check(&scenario, &played.history, &played.summary, Default::default())?.figures;
+        if let Some(it) = condensed {
+            figures
+                .trips
+                .iter_mut()
+                .for_each(|trip| [trip.from, trip.to] = [trip.from, trip.to].map(|end| it.real(end)));
+        }
         Ok((played.summary, figures, sent))
     }
 }

@@ -12,7 +12,8 @@ use maud::{Markup, html};
 use crate::charts::{self, Backlog};
 use crate::faults::{Course, Faults};
 use crate::looks::scene_of;
-use crate::why::{self, Past};
+use crate::why;
+use harbor_check::past::Past;
 
 /// Half of the page's width.
 const BACKLOG_SIZE: (f64, f64) = (520.0, 300.0);

@@ -45,6 +45,8 @@ pub struct Options {
     pub spread: Option<Spread>,
     /// A node that someone kills starts again after a while. Otherwise that fails the run.
     pub revives: bool,
+    /// As the simulator's. Channels on different machines don't disturb each other.
+    pub paths: Option<harbor_physics::Propagation>,
 }
 
 pub struct Outcome {
@@ -136,7 +138,8 @@ impl Run {
         let script = own_script(scenario, Arc::clone(&is_here))?.peekable();
         let located = layout.locations();
         let locations: Vec<_> = located.iter().map(|location| location.subscribe()).collect();
-        let emulator = Emulator::start(clock, region, options.seed, &mut layout, &locations, &watcher)?;
+        let emulator =
+            Emulator::start(clock, region, (options.seed, options.paths), &mut layout, &locations, &watcher)?;
         let fleet =
             Fleet::create(&division, &options, &layout, !missed.is_zero(), &located, &watcher, &controls)?;
         let directory = towns.as_ref().map(|towns| Arc::clone(towns[0].directory()));
@@ -190,6 +193,7 @@ impl Air {
                 self.log.lock().unwrap_or_else(PoisonError::into_inner).add(
                     channel,
                     frame.sender,
+                    frame.dial.side > 0,
                     start_s..end_s,
                 );
             }
@@ -213,6 +217,7 @@ fn survey(scenario: &Scenario) -> anyhow::Result<Survey> {
             Action::Disk { state, .. } if state != DiskState::Healthy => {
                 bail!("the timeline makes a disk full, slow or failing, which only `harbor sim` can play")
             }
+            Action::Charge { .. } => bail!("the timeline drains a battery, which only `harbor sim` can play"),
             Action::Publish { from, .. } => survey.publishers.push(from),
             Action::Move { resident, node: Some(node) } => survey.visits.push((resident, node)),
             _ => {}

@@ -12,15 +12,13 @@ const FIRST_STEP_S: f64 = 2.0;
 const MOST_STEPS: usize = 1024;
 /// As many as a page has room for.
 const MOST_COURSE_STEPS: usize = 128;
-/// More than any page lists.
-const MOST_MODEMS: usize = 32;
 
 /// Each list has a percentage for each step from time zero.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AirCourse {
     pub step_s: f64,
-    /// The time for which frames were on the air. Where members are out of each other's range, it
+    /// The time for which frames were on its own frequency. Where members are out of each other's range, it
     /// is as the one that heard the most found it.
     pub channels: BTreeMap<String, Vec<u8>>,
     /// Those that came closest to their allowance, the closest first.
@@ -31,11 +29,14 @@ pub struct AirCourse {
 pub struct ModemCourse {
     pub channel: String,
     pub node: String,
-    /// The part of its allowance that it had spent in the window up to each step's end.
+    /// The part of its allowance that it had spent in the window up to each step's end. Side frequencies count if they share it.
     pub duty: Vec<u8>,
 }
 
 impl AirCourse {
+    /// More than any page lists.
+    pub const MOST_MODEMS: usize = 32;
+
     /// The course of channels that several machines have played, in the longest of their steps.
     pub fn join(mut parts: Vec<Self>) -> Self {
         parts.retain(|part| !part.channels.is_empty());
@@ -65,7 +66,7 @@ impl AirCourse {
         };
         self.modems.retain(|modem| spent(modem).1 > 0);
         self.modems.sort_by_cached_key(|modem| std::cmp::Reverse(spent(modem)));
-        self.modems.truncate(MOST_MODEMS);
+        self.modems.truncate(Self::MOST_MODEMS);
         self
     }
 }
@@ -74,20 +75,22 @@ impl AirCourse {
 #[derive(Clone, Debug)]
 pub struct AirLog {
     step_s: f64,
-    /// Seconds on the air, by channel, member and step.
+    /// Seconds on the air, by channel, member and step. A channel's members come twice: at home, and then aside.
     airtimes: Vec<Vec<Vec<f32>>>,
 }
 
 impl AirLog {
     pub fn new(region: &Region) -> Self {
-        let airtimes = region.channels.iter().map(|channel| vec![Vec::new(); channel.members.len()]);
+        let airtimes = region.channels.iter().map(|channel| vec![Vec::new(); 2 * channel.members.len()]);
         Self { step_s: FIRST_STEP_S, airtimes: airtimes.collect() }
     }
 
     /// Whatever part of a frame came before time zero is left out.
-    pub fn add(&mut self, channel: ChannelId, member: usize, frame_s: Range<f64>) {
+    pub fn add(&mut self, channel: ChannelId, member: usize, is_aside: bool, frame_s: Range<f64>) {
         self.reach(frame_s.end, MOST_STEPS);
-        let (steps, step_s) = (&mut self.airtimes[channel.index()][member], self.step_s);
+        let rows = &mut self.airtimes[channel.index()];
+        let row = member + if is_aside { rows.len() / 2 } else { 0 };
+        let (steps, step_s) = (&mut rows[row], self.step_s);
         let last = (frame_s.end / step_s) as usize;
         steps.resize(steps.len().max(last + 1), 0.0);
         for (step, airtime) in steps[..=last].iter_mut().enumerate().skip((frame_s.start / step_s) as usize) {
@@ -102,13 +105,21 @@ impl AirLog {
         let mut course = AirCourse { step_s, ..AirCourse::default() };
         for (channel, members) in region.channels.iter().zip(&mut self.airtimes) {
             members.iter_mut().for_each(|steps| steps.resize(count, 0.0));
+            let (members, asides) = members.split_at(channel.members.len());
             let busy = busiest(region, channel, members).into_iter().map(|airtime| percent(airtime / step_s));
             course.channels.insert(channel.name.clone(), busy.collect());
-            course.modems.extend(channel.members.iter().zip(&*members).map(|(&node, steps)| ModemCourse {
-                channel: channel.name.clone(),
-                node: region.node(node).name.clone(),
-                duty: duty(channel, steps, step_s),
-            }));
+            course.modems.extend(channel.members.iter().zip(members.iter().zip(asides)).map(
+                |(&node, (home, aside))| ModemCourse {
+                    channel: channel.name.clone(),
+                    node: region.node(node).name.clone(),
+                    duty: match channel.aside() {
+                        Some(_) => duty(channel, home, step_s),
+                        None => {
+                            duty(channel, &Vec::from_iter(home.iter().zip(aside).map(|(a, b)| a + b)), step_s)
+                        }
+                    },
+                },
+            ));
         }
         course.with_most_spent_modems()
     }
@@ -172,10 +183,12 @@ mod tests {
         ));
         let region = region.expect("a sound region");
         let mut log = AirLog::new(&region);
-        log.add(ChannelId(0), 0, -1.0..2.0);
-        log.add(ChannelId(0), 1, 3.0..7.0);
+        log.add(ChannelId(0), 0, false, -1.0..2.0);
+        log.add(ChannelId(0), 1, false, 3.0..7.0);
+        log.add(ChannelId(0), 0, true, 8.0..9.0);
         let course = log.course(&region, 400.0);
         assert_eq!((course.step_s, &course.channels["air"][..3]), (4.0, &[50, 75, 0][..]));
+        assert_eq!(course.modems[1].duty[1..3], [25, 38]);
         let duty = &course.modems[0].duty;
         assert_eq!((&*course.modems[0].node, duty[1], duty[20], duty[21], duty.len()), ("b", 50, 38, 0, 100));
     }

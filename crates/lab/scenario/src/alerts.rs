@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Area, MOST_CURRENT, Warning, Wording};
+use harbor_alert::{Area, Details, THREADS_EACH, Warning, Wording};
 
 use crate::{Notice, ResidentId};
 
@@ -13,7 +13,8 @@ const LARGEST_TEXT_BYTES: usize = harbor_alert::LARGEST_BYTES - 200;
 impl Notice {
     pub fn warning(&self) -> Warning {
         let wordings = vec![Wording { language: String::new(), text: self.text.clone() }];
-        Warning { lifetime_s: LIFETIME.as_secs() as u32, is_test: false, area: Area::default(), wordings }
+        let (area, details) = (Area::default(), Details::default());
+        Warning { lifetime_s: LIFETIME.as_secs() as u32, is_test: false, area, wordings, details }
     }
 }
 
@@ -30,8 +31,8 @@ impl Current {
         }
         self.0.retain(|&(_, end)| at <= end);
         self.0.push((alert.from, at + LIFETIME));
-        match self.0.iter().filter(|(from, _)| *from == alert.from).count() > MOST_CURRENT {
-            true => Err(format!("a desk may have {MOST_CURRENT} alerts in force, and each lasts 24 hours")),
+        match self.0.iter().filter(|(from, _)| *from == alert.from).count() > THREADS_EACH {
+            true => Err(format!("a desk may have {THREADS_EACH} alerts in force, and each lasts 24 hours")),
             false => Ok(()),
         }
     }

@@ -53,6 +53,10 @@ pub enum What {
         is_so: bool,
     },
     GapOverdue(Place),
+    /// The sender's app says that it can't tell how long this message has waited, until any `Overdue`.
+    Untimed {
+        id: MessageId,
+    },
 
     /// A later check-in has taken this one's place.
     Replaced {
@@ -87,6 +91,12 @@ pub enum What {
         resident: ResidentId,
         digest: Digest,
     },
+
+    /// The register has this resident's record.
+    Registered(ResidentId),
+    /// It has answered the first's look-up of the second, and has brought that one's record.
+    LookedUp(ResidentId, ResidentId),
+    Found(ResidentId, ResidentId),
 
     /// A restored app found it unsent in its backup, and will not send it.
     Withheld {
@@ -169,6 +179,7 @@ impl<W: Write> HistoryWriter<W> {
             What::Overdue { id, is_so } => {
                 self.about(if *is_so { "overdue" } else { "in_time" }, id, None)?
             }
+            What::Untimed { id } => self.about("untimed", id, None)?,
             What::GapOverdue(place) => self.at("gap_overdue", place)?,
             What::Stopped { id } => self.about("stopped", id, None)?,
             What::Replaced { id } => self.about("replaced", id, None)?,
@@ -181,6 +192,9 @@ impl<W: Write> HistoryWriter<W> {
             What::Alerted { id, resident, digest } => {
                 self.seen_by("alerted", id, ("resident", *resident), digest)?
             }
+            What::Registered(resident) => self.on_app("registered", *resident)?,
+            What::LookedUp(from, to) => self.between("looked_up", *from, *to)?,
+            What::Found(from, to) => self.between("found", *from, *to)?,
             What::Withheld { id } => self.about("withheld", id, None)?,
             What::Vacant(place) => self.at("vacant", place)?,
             What::Forked(place) => self.at("forked", place)?,
@@ -272,7 +286,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 26] = [
+const EVENTS: [(&str, Read); 30] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
@@ -280,6 +294,7 @@ const EVENTS: [(&str, Read); 26] = [
     ("missing", |line| line.place().map(What::Missing)),
     ("overdue", |line| Ok(What::Overdue { id: line.id()?, is_so: true })),
     ("in_time", |line| Ok(What::Overdue { id: line.id()?, is_so: false })),
+    ("untimed", |line| Ok(What::Untimed { id: line.id()? })),
     ("gap_overdue", |line| line.place().map(What::GapOverdue)),
     ("stopped", |line| Ok(What::Stopped { id: line.id()? })),
     ("replaced", |line| Ok(What::Replaced { id: line.id()? })),
@@ -294,6 +309,9 @@ const EVENTS: [(&str, Read); 26] = [
     ("alerted", |line| {
         Ok(What::Alerted { id: line.id()?, resident: line.resident("resident")?, digest: line.digest()? })
     }),
+    ("registered", |line| line.resident("resident").map(What::Registered)),
+    ("looked_up", |line| Ok(What::LookedUp(line.resident("from")?, line.resident("to")?))),
+    ("found", |line| Ok(What::Found(line.resident("from")?, line.resident("to")?))),
     ("withheld", |line| Ok(What::Withheld { id: line.id()? })),
     ("vacant", |line| line.place().map(What::Vacant)),
     ("forked", |line| line.place().map(What::Forked)),

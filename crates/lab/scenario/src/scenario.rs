@@ -60,6 +60,7 @@ pub struct Outline {
     pub alert_readers: usize,
     pub plans: u64,
     pub has_groups: bool,
+    pub has_register: bool,
     /// The time of the last step before the end.
     pub last_step: Duration,
     pub end: Duration,
@@ -211,6 +212,7 @@ impl Scenario {
                         _ => {}
                     }
                 }
+                Action::Register(_) | Action::LookUp(..) => outline.has_register = true,
                 Action::Publish { .. } => outline.plans += 1,
                 Action::Snapshot(nodes) => snapshots.extend(nodes),
                 Action::Start { nodes, disk: StartDisk::Snapshot } => {

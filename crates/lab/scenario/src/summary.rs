@@ -52,7 +52,7 @@ pub struct ChannelSummary {
     pub bytes: u64,
     pub airtime_s: f64,
     pub collided: u64,
-    /// How many modems passed their duty allowance in some window.
+    /// How many modems passed the duty allowance of a sub-band in some window.
     pub over_duty: u64,
     /// By the node's name.
     pub modems: BTreeMap<String, ModemSummary>,
@@ -64,6 +64,9 @@ pub struct ModemSummary {
     pub airtime_s: f64,
     /// The most that it sent in any duty window.
     pub peak_duty_s: f64,
+    /// The same on side frequencies that have an allowance of their own, which the other then leaves out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peak_side_duty_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

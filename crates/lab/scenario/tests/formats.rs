@@ -163,8 +163,8 @@ proptest! {
 #[test]
 fn an_alert_that_an_app_would_refuse_gets_its_line() {
     for (count, every_s, text, line) in [
-        (17, 3600, "Go uphill".to_owned(), Some(17)),
-        (40, 7200, "Go uphill".to_owned(), None),
+        (257, 300, "Go uphill".to_owned(), Some(257)),
+        (300, 900, "Go uphill".to_owned(), None),
         (1, 1, " ".to_owned(), Some(1)),
         (1, 1, "x".repeat(8000), Some(1)),
     ] {

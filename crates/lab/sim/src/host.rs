@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_power::{Gauge, Reading};
 use harbor_region::{Division, NodeId, Seat};
 use harbor_scenario::{DiskState, StartDisk};
 use harbor_stack::{Config, Input, Output, Stack, Status};
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::ZERO;
 use crate::agenda::earlier;
 use crate::apps::unix_time;
+use crate::battery;
 use crate::county::County;
 use crate::plans::Edition;
 
@@ -22,6 +24,8 @@ use crate::plans::Edition;
 const SLICE: Duration = Duration::from_micros(100);
 /// No job has this many slices, so a node that asks for more is in a loop.
 const MOST_SLICES: u32 = 1_000_000;
+/// As the daemon does, a host looks over its node this often. It skips the rounds in which nothing can have changed.
+const ROUND_EVERY: Duration = Duration::from_secs(5);
 /// A monotonic clock starts anywhere, so each boot gets an origin of up to about 12 days.
 const LATEST_ORIGIN_US: u64 = 1 << 40;
 
@@ -42,6 +46,10 @@ struct Process {
     /// The inputs that wait while it is paused.
     paused: Option<Vec<Input>>,
     slices: u32,
+    next_round: Option<Instant>,
+    gauge: Gauge,
+    /// At the last round: what it was told of its machine, which links were up, and how many emergencies waited.
+    condition: Option<(harbor_stack::Machine, Vec<bool>, u64)>,
 }
 
 /// What outlasts a power loss.
@@ -58,8 +66,7 @@ struct Machine {
     usual_sync_time: Duration,
     spreads_health: bool,
     clock_shift_s: f64,
-    /// Nodes are given the Unix time where apps are given their gateways', which is if some device's clock is wrong.
-    tells_unix_time: bool,
+    charge: Option<Reading>,
     /// Bytes written in earlier lives, and the disk's own count when the latest life began.
     written_before: u64,
     written_mark: u64,
@@ -69,6 +76,25 @@ struct Machine {
 impl Process {
     fn clock(&self, now: Instant) -> Instant {
         Instant::from_micros(now.as_micros() + self.origin_us)
+    }
+
+    /// Call it after each drive. It tells the node of its machine whenever its condition has changed.
+    fn make_round(&mut self, now: Instant, charge: Option<Reading>) {
+        self.next_round = earlier(self.next_round, Some(now + ROUND_EVERY));
+        if self.next_round.is_some_and(|due| now < due) {
+            return;
+        }
+        let clock = self.clock(now);
+        let hindrance = self.node.stuck_emergency(clock).map_or(0, |it| it.hindrance as u8);
+        let status = self.node.own_status(clock);
+        let machine = harbor_stack::Machine { hindrance, ..battery::judge(&mut self.gauge, now, charge) };
+        let condition = (machine, status.links.iter().map(|link| link.up).collect(), status.waiting[0]);
+        self.next_round = (status.waiting[0] > 0).then_some(now + ROUND_EVERY);
+        self.next_round = self.next_round.or(charge.map(|_| now + battery::READ_EVERY));
+        if self.condition.replace(condition) != self.condition {
+            self.node.handle(clock, Input::Machine(machine));
+            self.node.drive(clock);
+        }
     }
 }
 
@@ -97,7 +123,7 @@ impl Host {
             usual_sync_time: options.sync_time,
             spreads_health: options.health,
             clock_shift_s: 0.0,
-            tells_unix_time: !options.devices.clock_steps.is_empty(),
+            charge: None,
             written_before: 0,
             written_mark: 0,
         };
@@ -125,15 +151,23 @@ impl Host {
         let Edition { signed, plan, atlas } = machine.kept.clone();
         set_state(&mut disk, machine.disk_state);
         machine.written_mark = disk.written_bytes();
+        let gauge = Gauge::of(&plan.region, machine.config.id);
         let config = Config { seed: machine.rng.random(), plan, atlas, ..machine.config.clone() };
         let origin_us = machine.rng.random_range(0..LATEST_ORIGIN_US);
         let node = Box::new(Stack::open(config, disk, now + Duration::from_micros(origin_us))?);
-        self.process = Some(Process { node, origin_us, sync_ends: None, paused: None, slices: 0 });
+        let next_round = machine.spreads_health.then_some(now);
+        self.process = Some(Process {
+            node,
+            origin_us,
+            sync_ends: None,
+            paused: None,
+            slices: 0,
+            next_round,
+            gauge,
+            condition: None,
+        });
         self.handle(now, Input::SignedPlan { signed, installed: None });
         self.step_clock(now, 0.0);
-        if self.machine.spreads_health {
-            self.handle(now, Input::Machine(Default::default()));
-        }
         Ok(())
     }
 
@@ -157,6 +191,10 @@ impl Host {
         }
     }
 
+    pub(crate) fn is_paused(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused.is_some())
+    }
+
     pub(crate) fn pause(&mut self) {
         if let Some(process) = &mut self.process {
             process.paused.get_or_insert_default();
@@ -172,11 +210,8 @@ impl Host {
     /// Steps the wall clock, and tells the node its reading. The plan has no time before zero.
     pub(crate) fn step_clock(&mut self, now: Instant, shift_s: f64) {
         self.machine.clock_shift_s += shift_s;
-        if self.machine.tells_unix_time {
-            let unix_s =
-                ((unix_time(now) - Instant::ZERO).as_secs_f64() + self.machine.clock_shift_s).max(0.0);
-            self.handle(now, Input::WallClock(Duration::try_from_secs_f64(unix_s).unwrap_or(Duration::MAX)));
-        }
+        let unix_s = ((unix_time(now) - Instant::ZERO).as_secs_f64() + self.machine.clock_shift_s).max(0.0);
+        self.handle(now, Input::WallClock(Duration::try_from_secs_f64(unix_s).unwrap_or(Duration::MAX)));
         if now >= ZERO {
             let reading_s = ((now - ZERO).as_secs_f64() + self.machine.clock_shift_s).max(0.0);
             self.handle(
@@ -214,6 +249,10 @@ impl Host {
         set_state(self.disk(), state);
     }
 
+    pub(crate) fn set_charge(&mut self, percent: u8, is_draining: bool) {
+        self.machine.charge = Some(battery::reading(percent, is_draining));
+    }
+
     pub(crate) fn begin_sync(&mut self, now: Instant) {
         let Some(process) = &mut self.process else { return };
         process.node.disk_mut().begin_sync();
@@ -244,6 +283,9 @@ impl Host {
         }
         if let Some(process @ Process { paused: None, .. }) = &mut self.process {
             process.node.drive(process.clock(now));
+            if self.machine.spreads_health {
+                process.make_round(now, self.machine.charge);
+            }
         }
     }
 
@@ -261,7 +303,8 @@ impl Host {
             wanted.map(|due| Instant::from_micros(due.as_micros().saturating_sub(process.origin_us)));
         let is_behind = wanted.is_some_and(|due| due <= now);
         process.slices = if is_behind { process.slices + 1 } else { 0 };
-        earlier(process.sync_ends, if is_behind { Some(now + SLICE) } else { wanted })
+        let round = process.next_round.filter(|_| process.paused.is_none());
+        earlier(earlier(process.sync_ends, round), if is_behind { Some(now + SLICE) } else { wanted })
     }
 
     pub(crate) fn is_restless(&self) -> bool {

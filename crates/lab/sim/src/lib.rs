@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `setup`, `partition` | Making the parts, and dealing them out to shards |
 //! | `world` | Taking the shards through time together, and the timeline |
-//! | `crew` | The threads that play them |
+//! | `schedule`, `crew` | Which may play how far, and the threads that play them |
 //! | `shard` | The loop, which joins the parts below; under it, the timeline's actions |
 //! | `agenda` | Whose deadline is next |
 //! | `host` | One node's machine: power, disk and clocks |
@@ -23,6 +23,7 @@
 
 mod agenda;
 mod apps;
+mod battery;
 mod chronicle;
 mod county;
 mod crew;
@@ -32,6 +33,7 @@ mod links;
 mod partition;
 mod plans;
 mod radios;
+mod schedule;
 mod setup;
 mod shard;
 mod tap;
@@ -55,8 +57,8 @@ use crate::shard::Shard;
 pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
-pub use harbor_physics::{Assumed, Transmission};
-pub use harbor_stack::Status;
+pub use harbor_physics::{Assumed, Propagation, Transmission};
+pub use harbor_stack::{RADIO_VERSION, Status};
 pub use harbor_town::{ClockStep, Devices};
 
 /// The scenario's time zero on the simulator's clock. Nodes boot and links settle before it.
@@ -72,7 +74,10 @@ pub struct Options {
     pub modem_jitter: Duration,
     /// These numbers of the modems' profile are doubled, and the nodes are not told.
     pub doubled: Vec<Assumed>,
-    /// Nodes spread their health, as real ones do. Turn it off only to measure what that costs.
+    /// Gives each pair a signal strength, and lets modems on one mast block each other. One thread then plays the whole map.
+    /// A region with side turns has usual paths unless this says otherwise.
+    pub paths: Option<Propagation>,
+    /// Nodes spread their health and check their modems' hearing, as real ones do. Turn it off only to measure what that costs.
     pub health: bool,
     /// These nodes start with no record of the airtime that they have spent.
     pub lost_duty_records: Vec<NodeId>,
@@ -91,6 +96,7 @@ impl Default for Options {
             sync_time: Duration::from_millis(5),
             modem_jitter: Duration::ZERO,
             doubled: Vec::new(),
+            paths: None,
             health: true,
             lost_duty_records: Vec::new(),
             devices: Devices::default(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_modem::{GateOutput, ModemCommand, ModemEvent};
-use harbor_physics::{AirEvent, AirTotals, Ether, Launch, Profile, Transmission};
+use harbor_modem::{GateOutput, ModemCommand, ModemEvent, Reception};
+use harbor_physics::{AirEvent, AirTotals, Ether, Launch, Profile, Spectrum, Transmission};
 use harbor_region::{Channel, ChannelId, NodeId, Region};
 use harbor_scenario::StartDisk;
 use rand::{RngExt, SeedableRng};
@@ -56,6 +56,10 @@ impl Radios {
             sense: profile.timing.sense,
             records: true,
         }
+    }
+
+    pub(crate) fn join(&mut self, spectrum: &Spectrum) {
+        self.ether.air.join(spectrum);
     }
 
     /// Other shards play some of its members.
@@ -121,8 +125,8 @@ impl Radios {
         }
         while let Some(event) = self.ether.poll(now) {
             match event {
-                AirEvent::Modem { member, event: ModemEvent::Heard(frame) } => {
-                    self.hear(now, self.members[member], frame, tap)
+                AirEvent::Modem { member, event: ModemEvent::Heard(frame, reception) } => {
+                    self.hear(now, self.members[member], (frame, reception), tap)
                 }
                 AirEvent::Modem { member, event } => {
                     if let Some(gate) = self.gates.of(member) {
@@ -161,12 +165,18 @@ impl Radios {
         }
     }
 
-    fn hear(&mut self, now: Instant, node: NodeId, frame: Bytes, tap: &mut dyn Tap) {
+    fn hear(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        (frame, reception): (Bytes, Option<Reception>),
+        tap: &mut dyn Tap,
+    ) {
         if self.duplicate_chance > 0.0 && self.rng.random::<f64>() < self.duplicate_chance {
             self.heard.push(frame.clone());
         }
         self.heard.push(frame);
         tap.heard(now - ZERO, self.id, node, &mut self.heard);
-        self.arrived.extend(self.heard.drain(..).map(|frame| (node, ModemEvent::Heard(frame))));
+        self.arrived.extend(self.heard.drain(..).map(|frame| (node, ModemEvent::Heard(frame, reception))));
     }
 }

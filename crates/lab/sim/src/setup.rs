@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use harbor_bundle::Instant;
+use harbor_physics::Spectrum;
 use harbor_region::{ChannelId, LinkId};
 use harbor_scenario::{Action, ResidentId, Scenario, StartDisk};
 use harbor_town::Town;
@@ -25,7 +26,8 @@ const BOOT_SPREAD_US: u64 = 1_000_000;
 pub(crate) fn shards(scenario: &Scenario, options: &Options) -> Result<(Partition, Vec<Shard>), Error> {
     let (region, mut rng) = (Arc::new(scenario.region.in_lab()), ChaCha8Rng::seed_from_u64(options.seed));
     let slacks = region.channels.iter().map(|channel| profile(channel, options).slack(&region, channel));
-    let partition = Partition::new(&scenario.region, &Vec::from_iter(slacks));
+    let spectrum = Spectrum::if_needed(&region, options.paths, options.seed);
+    let partition = Partition::new(&scenario.region, &Vec::from_iter(slacks), spectrum.is_some());
 
     let apps_seed = rng.random();
     let division = Arc::new(harbor_town::lab_plans(scenario, apps_seed, rng.random()));
@@ -51,6 +53,7 @@ pub(crate) fn shards(scenario: &Scenario, options: &Options) -> Result<(Partitio
     for (index, shards) in partition.channels.iter().enumerate() {
         for &shard in shards {
             let mut radios = Radios::new(&region, ChannelId(index as u16), options, rng.random());
+            spectrum.iter().for_each(|spectrum| radios.join(spectrum));
             if shards.len() > 1 {
                 radios.share(shard == shards[0]);
             }
@@ -58,6 +61,7 @@ pub(crate) fn shards(scenario: &Scenario, options: &Options) -> Result<(Partitio
         }
     }
 
+    parts[0].spectrum = spectrum;
     let editions = Arc::default();
     let shard = |(parts, town)| Shard::new(Arc::clone(&region), parts, town, Arc::clone(&editions));
     let mut shards = Vec::from_iter(parts.into_iter().zip(towns).map(shard));

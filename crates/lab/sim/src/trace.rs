@@ -35,11 +35,13 @@ impl<W: Write> Tap for ChannelTrace<'_, W> {
         let seconds = |time: Instant| time.as_secs_f64() - ZERO.as_secs_f64();
         self.failure = writeln!(
             self.out,
-            r#"{{"start":{:.6},"end":{:.6},"sender":{},"bytes":{},"collided":{},"frame":"{}"}}"#,
+            r#"{{"start":{:.6},"end":{:.6},"sender":{},"bytes":{},"side":{},"rung":{},"collided":{},"frame":"{}"}}"#,
             seconds(sent.start),
             seconds(sent.end),
             serde_json::Value::from(&*self.region.node(from).name),
             sent.frame.len(),
+            sent.dial.side,
+            sent.dial.rung,
             sent.collided,
             hex::encode(&sent.frame),
         );

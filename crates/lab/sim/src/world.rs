@@ -1,7 +1,7 @@
-//! Takes the shards through time together, one *window* after another.
+//! Takes the shards through time together, one *stretch* after another.
 //!
-//! A window is so short that nothing which one shard does in it is felt in another before its end, so they can play it in
-//! any order. It ends early at a sample, and at a step of the timeline that concerns several shards.
+//! Within a stretch each goes at its own pace, as far as the schedule lets it. A stretch ends early at a sample, and at a
+//! step of the timeline that concerns several shards.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +13,9 @@ use harbor_town::{Cue, Ending, Note, Script, Tally, UserAction};
 
 use crate::apps::unix_time;
 use crate::chronicle::Chronicle;
-use crate::crew::{Crew, Job};
-use crate::partition::Partition;
-use crate::shard::{Crossing, Life, Order, Shard};
+use crate::crew::Crew;
+use crate::partition::{LONGEST_STRETCH, Partition};
+use crate::shard::{Life, Order, Shard};
 use crate::{Error, Progress, Tap, ZERO};
 
 /// The clock's least step.
@@ -25,7 +25,7 @@ pub(crate) struct World<'a> {
     /// All that was due by then has been done, but for orders that have been given since.
     now: Instant,
     crew: Crew<'a>,
-    partition: Partition,
+    partition: Arc<Partition>,
     /// By shard: when it next has anything to do.
     dues: Vec<Instant>,
     /// By resident: the shard that has their app.
@@ -53,7 +53,7 @@ impl<'a> World<'a> {
             crew,
             dues: vec![Instant::ZERO; partition.shards],
             whereabouts: scenario.residents.iter().map(|who| partition.shard_of(who.home)).collect(),
-            partition,
+            partition: Arc::new(partition),
             script,
             next_cue: None,
             ending: Ending::new(outline, unix_time(ZERO)),
@@ -76,7 +76,7 @@ impl<'a> World<'a> {
                 self.now = stops_at;
                 break;
             }
-            let end = stops_at.min(start + (self.partition.window() - TICK));
+            let end = stops_at.min(start + (LONGEST_STRETCH - TICK));
             self.hand_out(end)?;
             self.play_until(end.min(self.next_halt()))?;
             if self.next_sample <= self.now {
@@ -128,7 +128,7 @@ impl<'a> World<'a> {
             }
             Cue::Action(action) => {
                 self.tally.sampling.handle_fault();
-                self.partition.observe(self.region, &action);
+                Arc::make_mut(&mut self.partition).observe(self.region, &action);
                 let action = Arc::new(action);
                 (0..self.dues.len())
                     .for_each(|shard| self.order(shard, at, Order::Action(Arc::clone(&action))));
@@ -150,13 +150,15 @@ impl<'a> World<'a> {
 
     fn play_until(&mut self, end: Instant) -> Result<(), Error> {
         self.now = end;
-        self.give_turns(&Vec::from_iter((0..self.dues.len()).filter(|&it| self.dues[it] <= end)), Shard::play)
+        self.crew.play(&self.partition, &self.dues, end, self.tap);
+        self.gather_all()
     }
 
-    fn give_turns(&mut self, shards: &[usize], job: Job) -> Result<(), Error> {
-        self.crew.share(shards, job, self.now, self.tap);
-        shards.iter().for_each(|&index| self.dues[index] = self.crew.shard(index).deadline());
-        shards.iter().try_for_each(|&index| self.gather(index))
+    fn gather_all(&mut self) -> Result<(), Error> {
+        (0..self.dues.len()).for_each(|index| self.crew.shard(index).take_inbox());
+        (0..self.dues.len()).try_for_each(|index| self.gather(index))?;
+        self.dues.iter_mut().enumerate().for_each(|(index, due)| *due = self.crew.shard(index).deadline());
+        Ok(())
     }
 
     fn gather(&mut self, index: usize) -> Result<(), Error> {
@@ -164,18 +166,12 @@ impl<'a> World<'a> {
         self.notes.append(&mut out.notes);
         for (channel, sent) in out.frames.drain(..) {
             let [start_s, end_s] = [sent.start, sent.end].map(|at| (at - ZERO).as_secs_f64());
-            self.air.add(channel, sent.sender, start_s..end_s);
+            self.air.add(channel, sent.sender, sent.dial.side > 0, start_s..end_s);
             self.tap.transmitted(channel, self.region.channels[channel.index()].members[sent.sender], &sent);
         }
-        for (felt, crossing) in out.crossings.drain(..) {
-            let sharers = match crossing {
-                Crossing::Link(id, _) => &self.partition.links[id.index()],
-                Crossing::Channel(id, _) => &self.partition.channels[id.index()],
-            };
-            for &other in sharers.iter().filter(|&&other| other != index) {
-                self.crew.shard(other).inbox.push(crossing.clone());
-                // Only what a cut holds up would have been felt by now.
-                self.dues[other] = self.dues[other].min(felt.max(self.now));
+        for crossing in out.held_up.drain(..) {
+            for &other in self.partition.sharers(&crossing).iter().filter(|&&other| other != index) {
+                self.crew.shard(other).take_over(crossing.clone());
             }
         }
         out.lives.drain(..).for_each(|life| self.record(life));
@@ -194,7 +190,7 @@ impl<'a> World<'a> {
 
     fn sample(&mut self) {
         let (at, all) = (self.now - ZERO, Vec::from_iter(0..self.dues.len()));
-        self.crew.share(&all, Shard::sample, self.now, self.tap);
+        self.crew.share(Shard::sample, self.now, self.tap);
         let statuses = all.iter().flat_map(|&index| std::mem::take(&mut self.crew.shard(index).out.statuses));
         let shown = statuses.inspect(|(node, status)| self.tap.status(at, *node, status));
         self.tally.sample_backlog(at, shown.map(|(_, status)| status));
@@ -207,7 +203,8 @@ impl<'a> World<'a> {
     }
 
     fn summary(mut self) -> Result<Summary, Error> {
-        self.give_turns(&Vec::from_iter(0..self.dues.len()), Shard::stop)?;
+        self.crew.share(Shard::stop, self.now, self.tap);
+        self.gather_all()?;
         for index in 0..self.dues.len() {
             let shard = self.crew.shard(index);
             for (&number, radios) in shard.channels.numbers.iter().zip(&shard.channels.items) {

@@ -91,3 +91,24 @@ fn a_node_with_no_duty_record_keeps_to_a_twentieth_of_its_allowance() {
     let lost_s = most_airtime_s(scenario.region.node_ids().collect());
     assert!(0.0 < lost_s && lost_s <= 18.0, "{lost_s}");
 }
+
+#[test]
+fn every_look_up_in_a_storm_gets_its_true_answer() {
+    let variant = harbor_generate::Variant {
+        nodes: Some(50),
+        residents: Some(200),
+        register: Some(0.05),
+        ..Default::default()
+    };
+    let scenario = Story::Storm.generate_as(variant).unwrap();
+    let mut outcome = play(&scenario, &Options::default(), &mut ()).unwrap();
+    let summary = outcome.summary;
+    let check =
+        |history: &[_]| harbor_check::check(&scenario, history, &summary, Default::default()).unwrap();
+    let report = check(&outcome.history);
+    assert!(report.holds() && report.figures.get("look_ups_untrue") == Some(0.0), "{report}");
+
+    let found = outcome.history.iter().position(|it| matches!(it.what, harbor_scenario::What::Found(..)));
+    outcome.history.remove(found.unwrap());
+    assert_eq!(check(&outcome.history).figures.get("look_ups_untrue"), Some(1.0));
+}

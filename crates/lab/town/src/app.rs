@@ -34,6 +34,7 @@ pub struct App {
     pub(crate) last_send: Option<Label>,
     /// The post whose copies it is telling of.
     pub(crate) last_post: Option<Label>,
+    pub(crate) rows: crate::register::Rows,
     listed_ids: Vec<MessageId>,
 }
 
@@ -59,6 +60,7 @@ impl App {
             recalled: Vec::new(),
             last_send: None,
             last_post: None,
+            rows: Default::default(),
             listed_ids: Vec::new(),
         }
     }

@@ -30,8 +30,9 @@ pub struct Ending {
 
 impl Ending {
     pub fn new(outline: &Outline, zero: Instant) -> Self {
-        // Nobody reports when a plan has reached every node, so a run with one goes on to its end.
-        let latest = zero + if outline.plans > 0 { outline.end } else { outline.last_step };
+        // Nobody reports when a plan has reached every node, so a run with one goes on to its end. So does one with a look-up, which stands.
+        let latest =
+            zero + if outline.plans > 0 || outline.has_register { outline.end } else { outline.last_step };
         let (alerted, all_alerted) = (outline.alerts.iter().cloned().collect(), outline.alert_readers);
         let linger = if outline.has_groups { LINGER_WITH_GROUPS } else { LINGER };
         Self { end: zero + outline.end, linger, unsettled: outline.sends, alerted, all_alerted, latest }

@@ -18,6 +18,7 @@ mod founding;
 mod groups;
 mod memo;
 mod note;
+mod register;
 mod sampling;
 mod script;
 mod tally;

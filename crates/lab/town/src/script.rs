@@ -51,12 +51,22 @@ impl UserAction {
 }
 
 pub(crate) enum Task {
-    Send { id: MessageId, to: ResidentId, body: Body, lifetime: Duration },
-    Call { id: MessageId, words: Body },
+    Send {
+        id: MessageId,
+        to: ResidentId,
+        body: Body,
+        lifetime: Duration,
+    },
+    Call {
+        id: MessageId,
+        words: Body,
+    },
     Group(Box<GroupStep>),
     Move(Option<NodeId>),
     Alert(Notice),
     Publish(Vec<NodeId>),
+    /// A look-up of that resident, or else her own record.
+    Register(Option<ResidentId>),
     Restart,
     Backup,
     Restore,
@@ -81,6 +91,8 @@ impl From<Action> for Cue {
             Action::Move { resident, node } => (resident, Task::Move(node)),
             Action::Alert(notice) => (notice.from, Task::Alert(notice)),
             Action::Publish { from, revoke } => (from, Task::Publish(revoke)),
+            Action::Register(resident) => (resident, Task::Register(None)),
+            Action::LookUp(from, to) => (from, Task::Register(Some(to))),
             Action::RestartApp(resident) => (resident, Task::Restart),
             Action::BackupApp(resident) => (resident, Task::Backup),
             Action::RestoreApp(resident) => (resident, Task::Restore),

@@ -56,7 +56,8 @@ impl Tally {
         let AirTotals { frames, bytes, airtime, collided, dropped, ref modems } = *totals;
         let modem = |(&node, modem): (_, &ModemTotals)| {
             let (airtime_s, peak_duty_s) = (modem.airtime.as_secs_f64(), modem.peak_duty.as_secs_f64());
-            (region.node(node).name.clone(), ModemSummary { airtime_s, peak_duty_s })
+            let peak_side_duty_s = Some(modem.peak_side_duty.as_secs_f64()).filter(|&peak_s| peak_s > 0.0);
+            (region.node(node).name.clone(), ModemSummary { airtime_s, peak_duty_s, peak_side_duty_s })
         };
         let counted = ChannelSummary {
             frames,

@@ -132,7 +132,7 @@ impl Town {
 
     /// If this packet tells an app that a message or a call of its own is saved, which one, and in which bundle.
     pub fn saved_by(&self, packet: &Packet<ToApp>) -> Option<(MessageId, BundleId)> {
-        let ToApp::Saved(bundle) = packet.body else { return None };
+        let ToApp::Saved { id: bundle, .. } = packet.body else { return None };
         let app = &self.apps[*self.slots.get(&packet.slot)?];
         let label = app.client.message_in(bundle)?;
         (!app.recalled.contains(&label)).then(|| (app.id(label), bundle))
@@ -176,6 +176,11 @@ impl Town {
             Some((home, host)) => packet.body.across(host, home),
             None => packet.body,
         };
+        if let ToApp::Register(packet) = &body {
+            let App { rows, resident, .. } = &mut self.apps[app];
+            let note = |what| Note { at: now, settles: false, unsettles: 0, sight: Sight::Other(what) };
+            self.notes.extend(rows.hear(now, *resident, packet).into_iter().map(note));
+        }
         self.touch(app).handle_packet(own, body)
     }
 
@@ -224,6 +229,10 @@ impl Town {
                 );
                 self.apps[app].published = Some(signed);
                 self.offer_plan(app);
+            }
+            Task::Register(sought) => {
+                self.apps[app].rows.add(now, user_action.resident, sought);
+                self.touch(app);
             }
             Task::Restart => self.restart(app, None)?,
             Task::Backup => self.back_up(now, app),
@@ -418,6 +427,8 @@ impl Town {
             if matches!(event, Event::Attached { .. }) {
                 self.unattached.remove(&index);
                 self.offer_plan(index);
+                let App { rows, slot, .. } = &mut self.apps[index];
+                rows.handle_attached(now, *slot);
             }
             if let (Event::Call(CallEvent::Shown(shown)), Some(dispatcher)) =
                 (&event, &mut self.apps[index].dispatcher)
@@ -430,11 +441,16 @@ impl Town {
             self.note(now, self.apps[index].resident, event);
         }
         let app = &mut self.apps[index];
+        // Another county's gateway has another register.
+        let link = app.at.zip(app.slot).filter(|_| border.is_none() && app.slot == app.rows.attached_by);
+        for body in app.rows.take_due(now) {
+            self.packets.extend(link.map(|(node, slot)| (node, Packet { slot, body })));
+        }
         let timer = app.client.deadline().map(|due| if own == now { due } else { now + (due - own) });
         // A real app looks at its clocks every few seconds.
         let step = self.clocks.as_ref().and_then(|clocks| clocks.next_step(now, app.resident));
         let work = app.at.and(app.dispatcher.as_ref()).and_then(|dispatcher| dispatcher.deadline());
-        let timer = timer.into_iter().chain(step).chain(work).min();
+        let timer = timer.into_iter().chain(step).chain(work).chain(app.rows.due_at).min();
         if timer != app.timer {
             if let Some(due) = std::mem::replace(&mut app.timer, timer) {
                 self.timers.remove(&(due, index));
@@ -479,7 +495,9 @@ impl Town {
             Event::Accepted { id, pos } => What::Accepted { id: app.id(id), pos },
             Event::Refused { id, refusal } => {
                 let (reason, retry_after) = match refusal {
-                    Refusal::Overload { retry_after } => (Reason::Overload, Some(retry_after)),
+                    Refusal::Overload { retry_after } | Refusal::LowBattery { retry_after } => {
+                        (Reason::Overload, Some(retry_after))
+                    }
                     Refusal::Quota { retry_after } => (Reason::Quota, Some(retry_after)),
                     Refusal::TooLarge { .. } => (Reason::Overload, None),
                     Refusal::Invalid => (Reason::Invalid, None),
@@ -498,6 +516,9 @@ impl Town {
             Event::Missing { from, mut positions } => {
                 return positions
                     .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Missing(it)))));
+            }
+            Event::Overdue { id, lateness: harbor_client::Lateness::Untimed } => {
+                What::Untimed { id: app.id(id) }
             }
             Event::Overdue { id, lateness } if !lateness.is_reported() => {
                 What::Overdue { id: app.id(id), is_so: lateness.overdue_by().is_some() }

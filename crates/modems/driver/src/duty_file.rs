@@ -1,7 +1,8 @@
 //! One modem's record of airtime spent, in the node's data folder.
 //!
 //! The file is one sector that is rewritten in place: `HARBORDU`, a version byte, the postcard
-//! encoding of [`Contents`], zeros, and a checksum. It names its own inode and time of creation, so a
+//! encoding of [`Contents`], that of a side allowance if the version is 2, zeros, and a checksum.
+//! It names its own inode and time of creation, so a
 //! copy that was put back from a backup is known for what it is.
 //!
 //! A wiped data folder looks like a new one. So before a modem first sends, empty `on-air-*` files are
@@ -18,11 +19,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use harbor_modem::{Lump, Past, Record};
+use harbor_modem::{Lump, Past, Record, SideRecord};
 use harbor_region::{Channel, Port};
 use serde::{Deserialize, Serialize};
 
 const HEADER: &[u8] = b"HARBORDU\x01";
+const HEADER_WITH_SIDE: &[u8] = b"HARBORDU\x02";
 const MARK: &str = "on-air";
 /// For the last record of a modem that is closing. One that goes on is another port's by now.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -31,10 +33,16 @@ const FILE_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = 8;
 /// So many lumps of two five-byte numbers fit.
 const MOST_LUMPS: usize = 44;
+const MOST_LUMPS_EACH_OF_TWO: usize = 21;
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
     identity: Identity,
+    home: Spent,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Spent {
     /// Each is the seconds until it lapses and its milliseconds of airtime, rounded up.
     lumps: Vec<(u32, u32)>,
     doubt: Option<(u32, u32)>,
@@ -160,37 +168,63 @@ impl DutyFile {
     }
 
     fn encode(record: &Record, identity: Identity) -> io::Result<[u8; FILE_BYTES]> {
-        let whole =
-            |span: Duration, unit_us| span.as_micros().div_ceil(unit_us).try_into().unwrap_or(u32::MAX);
-        let rounded = |lump: Lump| (whole(lump.lapses_in, 1_000_000), whole(lump.airtime, 1000));
-        let merged = record.lumps.chunks(record.lumps.len().div_ceil(MOST_LUMPS).max(1)).map(|lumps| Lump {
-            lapses_in: lumps[lumps.len() - 1].lapses_in,
-            airtime: lumps.iter().map(|lump| lump.airtime).sum(),
-        });
-        let contents =
-            Contents { identity, lumps: merged.map(rounded).collect(), doubt: record.doubt.map(rounded) };
+        let (header, most_lumps) = if record.aside.is_some() {
+            (HEADER_WITH_SIDE, MOST_LUMPS_EACH_OF_TWO)
+        } else {
+            (HEADER, MOST_LUMPS)
+        };
+        let contents = Contents { identity, home: Spent::of(record, most_lumps) };
         let mut bytes = [0; FILE_BYTES];
         let (body, checksum) = bytes.split_at_mut(FILE_BYTES - CHECKSUM_BYTES);
-        body[..HEADER.len()].copy_from_slice(HEADER);
-        postcard::to_slice(&contents, &mut body[HEADER.len()..]).map_err(io::Error::other)?;
+        body[..header.len()].copy_from_slice(header);
+        let rest = &mut body[header.len()..];
+        match &record.aside {
+            Some(side) => {
+                postcard::to_slice(&(contents, side.frequency_hz, Spent::of(&side.record, most_lumps)), rest)
+            }
+            None => postcard::to_slice(&contents, rest),
+        }
+        .map_err(io::Error::other)?;
         checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..CHECKSUM_BYTES]);
         Ok(bytes)
     }
 
     fn decode(bytes: &[u8; FILE_BYTES], identity: Identity) -> Option<Record> {
         let (body, checksum) = bytes.split_at(FILE_BYTES - CHECKSUM_BYTES);
-        let body =
-            body.strip_prefix(HEADER).filter(|_| blake3::hash(body).as_bytes().starts_with(checksum))?;
-        let contents =
-            postcard::from_bytes::<Contents>(body).ok().filter(|read| read.identity == identity)?;
+        let (header, rest) = body.split_at(HEADER.len());
+        let (contents, rest) = postcard::take_from_bytes::<Contents>(rest).ok()?;
+        let aside = match header {
+            HEADER => None,
+            HEADER_WITH_SIDE => Some(postcard::from_bytes::<(u32, Spent)>(rest).ok()?),
+            _ => return None,
+        };
+        let aside =
+            aside.map(|(frequency_hz, spent)| SideRecord { frequency_hz, record: spent.into() }.into());
+        let is_sound = blake3::hash(body).as_bytes().starts_with(checksum) && contents.identity == identity;
+        is_sound.then(|| Record { aside, ..contents.home.into() })
+    }
+}
+
+impl Spent {
+    fn of(record: &Record, most_lumps: usize) -> Self {
+        let whole =
+            |span: Duration, unit_us| span.as_micros().div_ceil(unit_us).try_into().unwrap_or(u32::MAX);
+        let rounded = |lump: Lump| (whole(lump.lapses_in, 1_000_000), whole(lump.airtime, 1000));
+        let merged = record.lumps.chunks(record.lumps.len().div_ceil(most_lumps).max(1)).map(|lumps| Lump {
+            lapses_in: lumps[lumps.len() - 1].lapses_in,
+            airtime: lumps.iter().map(|lump| lump.airtime).sum(),
+        });
+        Self { lumps: merged.map(rounded).collect(), doubt: record.doubt.map(rounded) }
+    }
+}
+
+impl From<Spent> for Record {
+    fn from(spent: Spent) -> Self {
         let lump = |(seconds, millis): (u32, u32)| Lump {
             lapses_in: Duration::from_secs(seconds.into()),
             airtime: Duration::from_millis(millis.into()),
         };
-        Some(Record {
-            lumps: contents.lumps.into_iter().map(lump).collect(),
-            doubt: contents.doubt.map(lump),
-        })
+        Self { lumps: spent.lumps.into_iter().map(lump).collect(), doubt: spent.doubt.map(lump), aside: None }
     }
 }
 
@@ -200,4 +234,21 @@ fn file_name(kind: &str, of: &[u8]) -> String {
 
 fn identity(file: &File) -> io::Result<Identity> {
     file.metadata().map(|metadata| (metadata.ino(), metadata.created().ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sample_of_each_version_opens() {
+        let lump =
+            |seconds| Lump { lapses_in: Duration::from_secs(seconds), airtime: Duration::from_millis(700) };
+        let first = Record { lumps: vec![lump(60), lump(900)], doubt: Some(lump(30)), aside: None };
+        let side = SideRecord { frequency_hz: 865_300_000, record: Record { doubt: None, ..first.clone() } };
+        let second = Record { aside: Some(side.into()), ..first.clone() };
+        let identity = (7, Some(SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000)));
+        let samples = [include_bytes!("../tests/duty-1"), include_bytes!("../tests/duty-2")];
+        assert_eq!(samples.map(|it| DutyFile::decode(it, identity)), [Some(first), Some(second)]);
+    }
 }

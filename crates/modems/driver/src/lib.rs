@@ -23,3 +23,4 @@ pub use acquaintance::Acquaintance;
 pub use device::{Device, over_stream};
 pub use duty_file::DutyFile;
 pub use modem::{Modem, Notice, ask_for_real_time};
+pub use port::open_serial;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use harbor_backoff::Backoff;
 use harbor_bundle::Instant;
-use harbor_modem::{Fault, Gate, GateOutput, Hearing, ModemCommand, ModemEvent, Past, Reception, Record};
+use harbor_modem::{Fault, Gate, GateOutput, Hearing, ModemCommand, ModemEvent, Past, Record};
 use harbor_region::Channel;
 use rustix::event::{PollFd, PollFlags};
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
@@ -30,7 +30,6 @@ const STOP_PATIENCE: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub enum Notice {
     Event(ModemEvent),
-    Reception(Reception),
     /// So many framing errors on the port.
     Malformed(u64),
     /// The modem can't be used, and is about to be opened again.
@@ -224,7 +223,7 @@ impl Runner {
                     (self.attached_at, self.has_proof, is_news) =
                         (Some(Instant::ZERO + self.started.elapsed()), false, true);
                 }
-                has_heard |= matches!(event, ModemEvent::Heard(_));
+                has_heard |= matches!(event, ModemEvent::Heard(..));
                 self.gate.handle_event(Instant::ZERO + self.started.elapsed(), event);
             }
             for (proof, _) in
@@ -237,10 +236,6 @@ impl Runner {
                 let standing = self.acquaintance.known().standing();
                 (self.tell)(Notice::Standing(standing));
             }
-            driver
-                .take_reception()
-                .into_iter()
-                .for_each(|reception| (self.tell)(Notice::Reception(reception)));
             outcome.inspect_err(|_| opened.device.flush())?;
             if !self.serve_gate(now) {
                 break;

@@ -96,7 +96,7 @@ fn connect(address: &str, probation: Duration) -> io::Result<OwnedFd> {
 
 /// Eight data bits, no parity, one stop bit and no flow control. Closing it drops DTR, which
 /// restarts many boards.
-fn open_serial(device: &Path, baud: u32) -> io::Result<OwnedFd> {
+pub fn open_serial(device: &Path, baud: u32) -> io::Result<OwnedFd> {
     let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(device, flags, Mode::empty())?);
     file.try_lock().map_err(|_| io::Error::other("another program is using it"))?;

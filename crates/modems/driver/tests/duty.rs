@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
 use harbor_driver::{DutyFile, Modem, Notice};
-use harbor_modem::{Lump, ModemCommand, ModemEvent, Past, Record};
+use harbor_modem::{Lump, ModemCommand, ModemEvent, Past, Record, SideRecord};
 use harbor_region::{Channel, Port, Region};
 use tempfile::TempDir;
 
@@ -62,8 +62,11 @@ impl Site {
 fn a_full_record_fits_and_never_reads_as_less() {
     let (site, lump) =
         (Site::new(), |step: u32| Lump { lapses_in: DAY * step, airtime: DAY + Duration::from_micros(1) });
-    let record =
-        Record { lumps: (1..=400).map(lump).collect(), doubt: Some(Lump { lapses_in: DAY, airtime: DAY }) };
+    let record = Record {
+        lumps: (1..=400).map(lump).collect(),
+        doubt: Some(Lump { lapses_in: DAY, airtime: DAY }),
+        aside: None,
+    };
     site.file().write(&record).unwrap();
     let Past::Recorded(read) = site.read() else { panic!("the record was not believed") };
     let after = |record: &Record, days| -> Duration {
@@ -124,8 +127,8 @@ fn a_record_follows_its_port_through_every_name_of_its_channel() {
         let mut file = DutyFile::new(folder, &folder.join("key"), &channel);
         let past = file.read(&Port::Tcp(port.into()));
         let lump = Lump { lapses_in: DAY, airtime: Duration::from_secs(spent_s) };
-        file.write(&Record { lumps: vec![lump], doubt: None }).unwrap();
-        let Past::Recorded(Record { lumps, doubt: None }) = past else { return None };
+        file.write(&Record { lumps: vec![lump], ..Record::default() }).unwrap();
+        let Past::Recorded(Record { lumps, doubt: None, .. }) = past else { return None };
         Some(lumps.iter().map(|lump| lump.airtime.as_secs()).sum::<u64>())
     };
     assert_eq!(live("bay", "tnc:1", 1), Some(0));
@@ -206,4 +209,20 @@ fn a_server_that_hangs_up_late_is_tried_ever_less_often() {
         connection = listener.accept().unwrap();
         assert!(hung_up_at.elapsed() >= Duration::from_secs(least_s));
     }
+}
+
+#[test]
+fn the_fullest_records_of_two_sub_bands_fit_one_file_and_lose_no_airtime() {
+    let site = Site::new();
+    let lumps = |airtime| vec![Lump { lapses_in: 4000 * DAY, airtime }; 21 * 4];
+    let doubt = Some(Lump { lapses_in: 4000 * DAY, airtime: 4 * DAY });
+    let record = |airtime| Record { lumps: lumps(airtime), doubt, aside: None };
+    let side = SideRecord { frequency_hz: 3_000_000_000, record: record(2 * DAY) };
+    site.read();
+    site.file().write(&Record { aside: Some(side.into()), ..record(DAY) }).unwrap();
+    let Past::Recorded(read) = site.read() else { panic!("no record") };
+    let sum = |record: &Record| (record.lumps.iter().map(|lump| lump.airtime).sum(), record.doubt);
+    let side = read.aside.as_ref().unwrap();
+    assert_eq!([sum(&read), sum(&side.record)], [(84 * DAY, doubt), (168 * DAY, doubt)]);
+    assert_eq!(side.frequency_hz, 3_000_000_000);
 }

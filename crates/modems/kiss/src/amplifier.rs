@@ -4,7 +4,7 @@
 use crate::host::KissError;
 
 /// The firmware ignores a power outside the chip's range without a word.
-const LEAST_CHIP_DBM: i16 = -9;
+pub const LEAST_CHIP_DBM: i16 = -9;
 const MOST_CHIP_DBM: i16 = 22;
 
 /// A part of a board's name, its amplifier's gain in dB, and the most dBm that the amplifier takes. They

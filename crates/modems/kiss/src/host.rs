@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Driver, Fault, ModemCommand, ModemEvent, ReceiverFault, Reception, Spec};
+use harbor_modem::{Driver, Fault, ModemCommand, ModemEvent, ReceiverFault, Spec};
 use harbor_region::{Channel, ModemKind};
 
+use crate::direwolf::Direwolf;
 use crate::framing::{self, Frame, Reader};
 use crate::meshcore::MeshCore;
 use crate::rnode::RNode;
@@ -41,7 +42,6 @@ pub enum KissError {
 pub(crate) struct Outbox {
     bytes: Vec<u8>,
     pub events: VecDeque<ModemEvent>,
-    pub reception: Option<Reception>,
     pub has_sent: bool,
 }
 
@@ -73,7 +73,8 @@ impl Host {
         let (spec, mut out) = (Spec::of(channel), Outbox::default());
         let protocol: Box<dyn Protocol> = match (spec.kind, channel.lora()) {
             (ModemKind::RNode, Some(tuning)) => Box::new(RNode::new(now, channel, tuning)),
-            (ModemKind::MeshCore, Some(tuning)) => Box::new(MeshCore::new(now, spec, tuning, seed)),
+            (ModemKind::MeshCore, Some(tuning)) => Box::new(MeshCore::new(now, channel, tuning, seed)),
+            (ModemKind::Direwolf, _) => Box::new(Direwolf::new(now, spec)),
             _ => Box::new(Tnc::new(now, spec, seed as u16, &mut out)),
         };
         Self { protocol, reader: Reader::default(), out }
@@ -121,9 +122,5 @@ impl Driver for Host {
 
     fn poll_event(&mut self) -> Option<ModemEvent> {
         self.out.events.pop_front()
-    }
-
-    fn take_reception(&mut self) -> Option<Reception> {
-        self.out.reception.take()
     }
 }

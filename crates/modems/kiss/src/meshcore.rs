@@ -6,12 +6,16 @@
 //!
 //! Once the firmware has seen a frame's header, it next answers "clear" even if another frame has
 //! begun. So after any sign of a frame the host asks twice, and believes only the second answer.
+//!
+//! To retune, it sets the radio and reads that back. The firmware writes the chip without leaving reception, and no board
+//! was tried, so `harbor radio test` checks that a board then hears on its new tuning.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_modem::{Hold, ModemCommand, ModemEvent, ReceiverFault, Reception, Spec};
-use harbor_region::Tuning;
+use harbor_modem::{Dial, Hold, ModemCommand, ModemEvent, ReceiverFault, Reception, Spec};
+use harbor_region::{Channel, Tuning};
 
 use crate::amplifier;
 use crate::framing::Frame;
@@ -48,11 +52,21 @@ const LOST_ANSWER: Duration = Duration::from_millis(250);
 const REPORT_GRACE: Duration = Duration::from_secs(2);
 /// A board that restarts forgets its tuning, so a frame is sent only this soon after a read-back.
 const TUNING_TRUSTED: Duration = Duration::from_secs(1);
+/// The report of a frame's signal follows that frame at once, unless it has been turned off.
+const SIGNAL_PATIENCE: Duration = Duration::from_millis(3);
 
 pub(crate) struct MeshCore {
+    channel: Channel,
+    /// The next two are those of this dial, or of the one that it is moving to.
+    dial: Dial,
     spec: Spec,
     tuning: Tuning,
-    has_power_set: bool,
+    /// Until the modem has confirmed it: the dial that it is moving to, and when it was last told.
+    moving: Option<(Dial, Instant)>,
+    /// What to ask of the chip for full power at home and aside, once the board's name is known.
+    chip_dbm: Option<[i8; 2]>,
+    /// A frame whose signal has yet to be told, and until when that is awaited.
+    heard: Option<(Bytes, Instant)>,
     is_attached: bool,
     pulse: Pulse,
     /// When the tuning was last asked for.
@@ -68,11 +82,16 @@ pub(crate) struct MeshCore {
 }
 
 impl MeshCore {
-    pub fn new(now: Instant, spec: Spec, tuning: Tuning, seed: u64) -> Self {
+    pub fn new(now: Instant, channel: &Channel, tuning: Tuning, seed: u64) -> Self {
+        let spec = Spec::of(channel);
         Self {
+            channel: channel.clone(),
+            dial: Dial::HOME,
             spec,
             tuning,
-            has_power_set: false,
+            moving: None,
+            chip_dbm: None,
+            heard: None,
             is_attached: false,
             pulse: Pulse::new(now, Duration::ZERO),
             checked_at: now,
@@ -85,14 +104,47 @@ impl MeshCore {
     }
 
     fn set_up(&mut self, out: &mut Outbox) {
-        let Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, .. } = self.tuning;
         for (command, value) in [(TX_DELAY, 0), (PERSISTENCE, u8::MAX), (FULL_DUPLEX, 0)] {
             out.write(command, &[&[value]]);
         }
+        self.set_radio(out);
+        out.write(HARDWARE, &[&[GET_NAME]]);
+        self.chip_dbm = None;
+    }
+
+    fn set_radio(&self, out: &mut Outbox) {
+        let Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, .. } = self.tuning;
         let (frequency, bandwidth) = (frequency_hz.to_le_bytes(), bandwidth_hz.to_le_bytes());
         out.write(HARDWARE, &[&[SET_RADIO], &frequency, &bandwidth, &[spreading_factor, coding_rate]]);
-        out.write(HARDWARE, &[&[GET_NAME]]);
-        self.has_power_set = false;
+    }
+
+    /// One move at a time, so that each answer can be told from an earlier one. It is repeated if its answer is lost.
+    fn retune(&mut self, now: Instant, out: &mut Outbox) {
+        let dial = match self.moving {
+            Some((dial, told_at)) => (told_at + LOST_ANSWER <= now).then_some(dial),
+            None if self.is_attached && self.sending_until.is_none() => self.hold.poll_retune(now),
+            None => None,
+        };
+        let Some((dial, full_dbm)) = dial.zip(self.chip_dbm) else { return };
+        self.tuning = dial.tuning(&self.channel).unwrap_or(self.tuning);
+        (self.spec, self.moving, self.answers_due) = (self.spec.at(dial), Some((dial, now)), 0);
+        let dbm = i16::from(full_dbm[usize::from(dial.side > 0)]) - i16::from(dial.softer_db);
+        // Otherwise the firmware itself would wait for a clear channel.
+        out.write(FULL_DUPLEX, &[&[(dial.side > 0).into()]]);
+        out.write(HARDWARE, &[&[SET_POWER, dbm.max(amplifier::LEAST_CHIP_DBM) as u8]]);
+        self.set_radio(out);
+        self.ask_tuning(now, out);
+    }
+
+    fn handle_moved(&mut self, now: Instant) {
+        if let Some((dial, _)) = self.moving.take() {
+            (self.dial, self.is_sense_stale) = (dial, true);
+            self.hold.set_clear(now);
+        }
+    }
+
+    fn pass_on_heard(&mut self, reception: Option<Reception>, out: &mut Outbox) {
+        out.events.extend(self.heard.take().map(|(frame, _)| ModemEvent::Heard(frame, reception)));
     }
 
     fn check_radio(&self, answer: [u8; 10]) -> Result<(), KissError> {
@@ -143,13 +195,14 @@ impl MeshCore {
             self.hold.set_clear(now);
         } else if let Some(frame) = self.hold.release(self.sensed_at) {
             out.write(DATA, &[&frame]);
+            out.events.extend(self.hold.is_watched.then_some(ModemEvent::Sending));
             self.sending_until = Some(now + 3 * self.spec.airtime(u8::MAX.into()) + REPORT_GRACE);
         }
     }
 
     /// During a wait it asks often enough to miss no frame, and during a frame in every slot.
     fn ask_at(&self) -> Option<Instant> {
-        if self.hold.is_empty() || self.sending_until.is_some() {
+        if self.hold.is_empty() || self.sending_until.is_some() || self.moving.is_some() {
             return None;
         }
         Some(match self.hold.due() {
@@ -177,29 +230,46 @@ impl Protocol for MeshCore {
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
+        let reception = match (frame.command, &frame.data[..]) {
+            (HARDWARE, &[SIGNAL, snr, rssi]) => Some(Reception {
+                rssi_dbm: (rssi as i8).into(),
+                snr_db: f32::from(snr as i8) / 4.0,
+                dial: self.dial,
+            }),
+            _ => None,
+        };
+        self.pass_on_heard(reception, out);
         match (frame.command, &frame.data[..]) {
             (DATA, [_, ..]) if self.is_attached => {
                 self.is_sense_stale = true;
                 self.hold.handle_heard();
                 self.handle_end(now, frame.data.len() + 3);
-                out.events.push_back(ModemEvent::Heard(frame.data));
+                self.heard = Some((frame.data, now + SIGNAL_PATIENCE));
             }
             (HARDWARE, [RADIO, answer @ ..]) => {
                 let Ok(answer) = answer.try_into() else { return Ok(()) };
                 match self.check_radio(answer) {
                     // It started in the middle of the setup, which is sent again.
                     Err(KissError::Restarted) if !self.is_attached => {}
+                    // It answers a question from before the move.
+                    Err(KissError::Setting { .. }) if self.moving.is_some() => {}
                     Err(error) => return Err(error),
-                    Ok(()) if self.is_attached => self.pulse.handle_answer(now),
+                    Ok(()) if self.is_attached => {
+                        self.pulse.handle_answer(now);
+                        self.handle_moved(now);
+                    }
                     Ok(()) => out.write(HARDWARE, &[&[GET_AIRTIME, self.spec.most_bytes as u8]]),
                 }
             }
-            (HARDWARE, [NAME, name @ ..]) => {
-                let dbm = amplifier::chip_dbm(&String::from_utf8_lossy(name), self.tuning.power_dbm)?;
-                out.write(HARDWARE, &[&[SET_POWER, dbm as u8]]);
-                self.has_power_set = true;
+            (HARDWARE, [NAME, name @ ..]) if self.dial == Dial::HOME && self.moving.is_none() => {
+                let [home, side] = [0, 1].map(|side| {
+                    let power_dbm = self.channel.tuning_on(side).unwrap_or(self.tuning).power_dbm;
+                    amplifier::chip_dbm(&String::from_utf8_lossy(name), power_dbm)
+                });
+                let chip_dbm = self.chip_dbm.insert([home?, side?]);
+                out.write(HARDWARE, &[&[SET_POWER, chip_dbm[0] as u8]]);
             }
-            (HARDWARE, &[AIRTIME, a, b, c, d]) if self.has_power_set && !self.is_attached => {
+            (HARDWARE, &[AIRTIME, a, b, c, d]) if self.chip_dbm.is_some() && !self.is_attached => {
                 self.check_airtime(u32::from_le_bytes([a, b, c, d]))?;
                 self.pulse.handle_answer(now);
                 self.is_attached = true;
@@ -213,10 +283,6 @@ impl Protocol for MeshCore {
                 (self.sending_until, out.has_sent) = (None, true);
                 self.handle_end(now, frame.data.len() + 3);
                 out.events.push_back(ModemEvent::Left);
-            }
-            (HARDWARE, &[SIGNAL, snr, rssi]) => {
-                out.reception =
-                    Some(Reception { rssi_dbm: (rssi as i8).into(), snr_db: f32::from(snr as i8) / 4.0 })
             }
             (HARDWARE, &[ERROR, code]) if code != ERROR_BUSY => return Err(KissError::Reported(code)),
             _ => {}
@@ -242,6 +308,10 @@ impl Protocol for MeshCore {
         if self.sending_until.is_none() && self.hold.has_sent_blind() {
             return Err(restart(out, KissError::Receiver(ReceiverFault::NeverClear)));
         }
+        if self.heard.as_ref().is_some_and(|(_, until)| *until <= now) {
+            self.pass_on_heard(None, out);
+        }
+        self.retune(now, out);
         if self.ask_at().is_some_and(|at| at <= now) {
             if self.checked_at + TUNING_TRUSTED <= now {
                 self.ask_tuning(now, out);
@@ -258,6 +328,7 @@ impl Protocol for MeshCore {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        [Some(self.pulse.due), self.sending_until, self.ask_at()].into_iter().flatten().min()
+        let (moved, heard) = (self.moving.map(|it| it.1 + LOST_ANSWER), self.heard.as_ref().map(|it| it.1));
+        [Some(self.pulse.due), self.sending_until, self.ask_at(), moved, heard].into_iter().flatten().min()
     }
 }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Access, Estimate, Ledger, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
+use harbor_modem::{Access, Dial, Estimate, Ledger, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
 use harbor_region::{Channel, Tuning};
 
 use crate::departures::Departures;
@@ -67,6 +67,8 @@ pub(crate) struct RNode {
     departures: Departures,
     stragglers: Stragglers,
     rssi_dbm: f32,
+    /// It comes just before its frame.
+    reception: Option<Reception>,
 }
 
 impl RNode {
@@ -85,6 +87,7 @@ impl RNode {
             departures: Departures::default(),
             stragglers: Stragglers::new(Ledger::grace(channel)),
             rssi_dbm: 0.0,
+            reception: None,
         }
     }
 
@@ -186,12 +189,15 @@ impl Protocol for RNode {
             (DATA, [_, ..]) => {
                 self.unproven_since = self.unproven_since.map(|_| now);
                 self.estimate.handle_heard(frame.data.len());
-                out.events.push_back(ModemEvent::Heard(frame.data));
+                out.events.push_back(ModemEvent::Heard(frame.data, self.reception.take()));
             }
             (RSSI, &[rssi]) => self.rssi_dbm = f32::from(rssi) - RSSI_OFFSET_DB,
             (SNR, &[snr]) => {
-                out.reception =
-                    Some(Reception { rssi_dbm: self.rssi_dbm, snr_db: f32::from(snr as i8) / 4.0 })
+                self.reception = Some(Reception {
+                    rssi_dbm: self.rssi_dbm,
+                    snr_db: f32::from(snr as i8) / 4.0,
+                    dial: Dial::HOME,
+                })
             }
             (AIRTIME_STATISTICS, [0, 0, ..])
                 if self.unproven_since.is_some_and(|since| since + MUTE <= now)

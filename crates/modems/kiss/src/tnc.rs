@@ -41,6 +41,11 @@ impl Tnc {
         Self { spec, access: Access::DEFAULT, estimate, unsent, next_tag: first_tag, silent_since: now }
     }
 
+    /// How many more frames have left by the estimate.
+    pub fn presume_left(&mut self, now: Instant) -> usize {
+        std::iter::from_fn(|| self.estimate.poll_left(now).then_some(())).count()
+    }
+
     fn hung_at(&self) -> Option<Instant> {
         let allowed = HUNG + 4 * (self.access.mean_kiss_wait() + self.spec.airtime(self.spec.most_bytes));
         (!self.unsent.is_empty()).then(|| self.silent_since + allowed)
@@ -68,10 +73,13 @@ impl Protocol for Tnc {
                 self.next_tag = self.next_tag.wrapping_add(1);
             }
             ModemCommand::Transmit(frame) => {
-                out.write(DATA, &[&padding::pad(&frame, self.spec.least_bytes)]);
+                out.write(DATA, &[&padding::pad(&frame, &self.spec)]);
                 self.estimate.handle_given(now, frame.len(), self.access);
             }
-            ModemCommand::Withdraw | ModemCommand::Replace(_) => out.events.extend(command.refusal()),
+            ModemCommand::Withdraw | ModemCommand::Replace(_) | ModemCommand::Tune(_) => {
+                out.events.extend(command.refusal())
+            }
+            ModemCommand::Watch | ModemCommand::Doubt => {}
         }
     }
 
@@ -79,10 +87,11 @@ impl Protocol for Tnc {
         self.silent_since = now;
         match frame.command {
             DATA if frame.data.is_empty() => {}
-            DATA if self.spec.reports_end() => out.events.push_back(ModemEvent::Heard(frame.data)),
+            DATA if self.spec.reports_end() => out.events.push_back(ModemEvent::Heard(frame.data, None)),
             DATA => {
-                self.estimate.handle_heard(frame.data.len() - 1);
-                out.events.extend(padding::strip(&frame.data).map(ModemEvent::Heard));
+                self.estimate.handle_heard(frame.data.len().saturating_sub(self.spec.padding_bytes()));
+                out.events
+                    .extend(padding::strip(&frame.data, &self.spec).map(|it| ModemEvent::Heard(it, None)));
             }
             ACKMODE => {
                 // Frames leave in order, so this also covers any whose reports were lost.
@@ -100,9 +109,7 @@ impl Protocol for Tnc {
             return Err(KissError::Unreported);
         }
         self.report_left(self.unsent.iter().take_while(|unsent| unsent.1 <= now).count(), out);
-        while self.estimate.poll_left(now) {
-            out.events.push_back(ModemEvent::Left);
-        }
+        out.events.extend(std::iter::repeat_n(ModemEvent::Left, self.presume_left(now)));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Each dialect, against bytes worked out from its specification.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,7 +83,7 @@ fn plain_kiss_pads_a_frame_and_estimates_when_it_left() {
 
     host.handle_bytes(at(0), &padded).unwrap();
     host.drive(at(30 + 55 + 54)).unwrap();
-    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![b'h', 0].into())]);
+    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![b'h', 0].into(), None)]);
     host.drive(at(30 + 55 + 55)).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Left]);
 }
@@ -149,7 +150,7 @@ fn an_rnode_is_set_up_until_it_answers_and_never_sent_kiss_parameters() {
 
     // It sends the signal's strength before each frame that it hears.
     host.handle_bytes(at(0), &[0xC0, 0x23, 90, 0xC0, 0xC0, 0x00, 7, 0xC0]).unwrap();
-    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![7].into())]);
+    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![7].into(), None)]);
     host.handle_command(at(3000), EAGER);
     host.handle_command(at(3000), transmit(b"a"));
     assert_eq!(host.take_bytes(), [0xC0, 0x00, b'a', 0xC0]);
@@ -203,7 +204,9 @@ fn an_rnode_that_changes_a_setting_is_refused() {
 #[test]
 fn noise_never_reports_more_frames_than_were_sent() {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for kind in [ModemKind::MeshCore, ModemKind::Kiss, ModemKind::KissAckmode, ModemKind::RNode] {
+    for kind in
+        [ModemKind::MeshCore, ModemKind::Kiss, ModemKind::KissAckmode, ModemKind::RNode, ModemKind::Direwolf]
+    {
         let mut host = host(kind);
         let mut left = 0;
         for sent in 1..=2000 {
@@ -330,12 +333,41 @@ fn meshcore_allows_for_a_boards_amplifier() {
     assert_eq!(set("Ikoka Handheld E22 30dBm (Xiao_nrf52)", 31), refused(31, 30));
 }
 
-/// The channel stays busy with what the modem can't read, so it says nothing, as it would on an empty one.
+/// Plays a Direwolf that holds so many bytes throughout these tenths of a second, and returns its events.
+fn direwolf_holding(host: &mut Host, bytes: usize, tenths: Range<u64>) -> Result<Vec<ModemEvent>, KissError> {
+    for now in tenths.map(|tenth| at(100 * tenth)) {
+        host.drive(now).expect("it answers");
+        if host.take_bytes().ends_with(&hardware(&[b"TXBUF:"])) {
+            host.handle_bytes(now, &hardware(&[format!("TXBUF:{bytes}").as_bytes()]))?;
+        }
+    }
+    Ok(events(host))
+}
+
 #[test]
-#[should_panic(expected = "the frame is taken to have left")]
-fn known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left() {
-    let mut host = host(ModemKind::Kiss);
-    host.handle_command(at(0), transmit(b"a"));
-    let is_given_up = (1..60).any(|second| host.drive(at(1000 * second)).is_err());
-    assert!(is_given_up || !events(&mut host).contains(&ModemEvent::Left), "the frame is taken to have left");
+fn direwolf_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left() {
+    let mut host = host(ModemKind::Direwolf);
+    assert_eq!(direwolf_holding(&mut host, 0, 0..1), Ok(vec![ModemEvent::Attached]));
+    [transmit(b"a"), transmit(&[7; 100])].into_iter().for_each(|frame| host.handle_command(at(100), frame));
+    assert_eq!(direwolf_holding(&mut host, 16 + 103, 1..590), Ok(vec![]));
+    assert_eq!(direwolf_holding(&mut host, 103, 590..1180), Ok(vec![ModemEvent::Left]));
+    assert_eq!(direwolf_holding(&mut host, 0, 1180..1182), Ok(vec![ModemEvent::Left]));
+    host.handle_command(at(118_200), transmit(b"a"));
+    assert_eq!(direwolf_holding(&mut host, 16, 1182..2200), Err(KissError::Mute));
+}
+
+#[test]
+fn what_direwolf_holds_from_before_a_restart_is_counted_when_it_leaves() {
+    let mut host = host(ModemKind::Direwolf);
+    assert_eq!(direwolf_holding(&mut host, 400, 0..500), Ok(vec![]));
+    let events = direwolf_holding(&mut host, 0, 500..502).unwrap();
+    let [ModemEvent::Attached, ModemEvent::SentLate(airtime)] = events[..] else { panic!("{events:?}") };
+    assert!(airtime >= 2 * Spec::of(&channel(ModemKind::Direwolf, LORA)).airtime(197));
+}
+
+#[test]
+fn a_tnc_that_is_not_direwolf_is_named_as_the_fault() {
+    let mut host = host(ModemKind::Direwolf);
+    let fault = (0..20).find_map(|second| host.drive(at(1000 * second)).err()).expect("a fault");
+    assert!(fault.to_string().contains("runs Direwolf") && events(&mut host).is_empty());
 }

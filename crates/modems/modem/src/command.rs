@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Statement;
+use crate::{Dial, Reception, Statement};
 
 /// How a frame contends. Once the channel is clear it waits, and then goes with chance
 /// `(persistence + 1) / 256` or waits again. A sensed frame restarts the wait, and a change applies
@@ -25,16 +25,32 @@ pub enum ModemCommand {
     /// Puts this in the place of the newest frame, whose wait goes on. One
     /// [`ModemEvent::Replaced`] answers.
     Replace(Bytes),
+    /// The frames that are given from now on go on this dial. The modem moves to it once the earlier ones have left or
+    /// been withdrawn. It then misses any frame that has begun, and its wait starts afresh. A dial that the [`crate::Spec`]
+    /// doesn't allow means home.
+    ///
+    /// On a side frequency a frame doesn't wait for a clear channel. Only distant pairs share it, and they are sensed
+    /// from much farther than they would be harmed.
+    Tune(Dial),
+    /// From now on it reports [`ModemEvent::Sending`] and [`ModemEvent::Sensed`], as far as it can.
+    Watch,
+    /// It has been deaf until now. If it can, it scans for a frame whose start it has missed before it sends one at home.
+    Doubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ModemEvent {
-    /// The modem is ready. It holds no frame, and its [`Access`] is unknown.
+    /// The modem is ready. It is at home and holds no frame, and its [`Access`] is unknown.
     Attached,
     Detached,
-    Heard(Bytes),
+    /// With its signal, from a modem that measures that.
+    Heard(Bytes, Option<Reception>),
     /// A frame that was sensed has ended, and could not be read. Only some modems say so.
     Garbled,
+    /// Another's frame has begun.
+    Sensed,
+    /// The oldest frame is bound to go at once.
+    Sending,
     /// The oldest frame has been sent in full.
     Left,
     /// Frames of this airtime, which were taken to have left long ago, have only now been sent. The gate counts them again.
@@ -45,6 +61,8 @@ pub enum ModemEvent {
     Replaced(bool),
     /// What the host lets this modem spend. It follows `Attached`, and each change of allowance.
     Duty(Statement),
+    /// The same for its side frequencies, if they have an allowance of their own.
+    SideDuty(Statement),
 }
 
 impl Access {
@@ -86,7 +104,7 @@ impl ModemCommand {
         match self {
             Self::Withdraw => Some(ModemEvent::Withdrawn(0)),
             Self::Replace(_) => Some(ModemEvent::Replaced(false)),
-            Self::Access(_) | Self::Transmit(_) => None,
+            Self::Access(_) | Self::Transmit(_) | Self::Tune(_) | Self::Watch | Self::Doubt => None,
         }
     }
 }

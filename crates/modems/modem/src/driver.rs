@@ -2,7 +2,7 @@
 
 use harbor_bundle::Instant;
 
-use crate::{ModemCommand, ModemEvent};
+use crate::{Dial, ModemCommand, ModemEvent};
 
 /// Why a driver has given up. The cure for each is to open and set up the device afresh.
 pub type Fault = Box<dyn std::error::Error + Send + Sync>;
@@ -11,8 +11,14 @@ pub type Fault = Box<dyn std::error::Error + Send + Sync>;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reception {
     pub rssi_dbm: f32,
+    /// A LoRa chip reports no more than about 12 dB, however strong the signal.
     pub snr_db: f32,
+    /// Where the modem then was.
+    pub dial: Dial,
 }
+
+/// Both figures come from whole numbers, so neither is NaN.
+impl Eq for Reception {}
 
 /// One life of one device, from its opening to its first fault.
 pub trait Driver {
@@ -31,7 +37,4 @@ pub trait Driver {
     fn deadline(&self) -> Option<Instant>;
 
     fn poll_event(&mut self) -> Option<ModemEvent>;
-
-    /// The newest report that has not been taken, from a device that makes them.
-    fn take_reception(&mut self) -> Option<Reception>;
 }

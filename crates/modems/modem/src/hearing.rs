@@ -45,7 +45,7 @@ impl Hearing {
     /// It outlives the resets that it asks for.
     pub fn handle_event(&mut self, now: Instant, event: &ModemEvent) -> Result<(), ReceiverFault> {
         match event {
-            ModemEvent::Heard(_) => (self.unanswered, self.patience) = (None, PATIENCE),
+            ModemEvent::Heard(..) => (self.unanswered, self.patience) = (None, PATIENCE),
             ModemEvent::Left if !self.is_sending_long => {
                 let (since, frames) = self.unanswered.get_or_insert((now, 0));
                 *frames += 1;
@@ -71,7 +71,7 @@ mod tests {
         let mut is_reset = |second: u64| {
             let now = Instant::ZERO + Duration::from_secs(second);
             if second.is_multiple_of(hears_every_s) {
-                assert_eq!(hearing.handle_event(now, &ModemEvent::Heard("frame".into())), Ok(()));
+                assert_eq!(hearing.handle_event(now, &ModemEvent::Heard("frame".into(), None)), Ok(()));
             }
             hearing.handle_event(now, &ModemEvent::Left).is_err()
         };

@@ -6,8 +6,11 @@
 //! Beneath the carrier, a [`Gate`] enforces the duty limit and a [`Driver`] works the device. Drivers
 //! share a [`Hold`] where they time each frame themselves, and an [`Estimate`] where they are blind.
 
+mod allowances;
 mod budget;
 mod command;
+mod dial;
+mod doubt;
 mod driver;
 mod estimate;
 mod gate;
@@ -17,8 +20,10 @@ mod ledger;
 mod spec;
 mod timing;
 
-pub use budget::{Past, Record};
+pub use budget::{Past, Record, SideRecord};
 pub use command::{Access, ModemCommand, ModemEvent};
+pub use dial::Dial;
+pub use doubt::Doubt;
 pub use driver::{Driver, Fault, Reception};
 pub use estimate::{Estimate, Window};
 pub use gate::{Gate, GateOutput};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbor_region::{Channel, ModemKind};
+use harbor_region::{Channel, ModemKind, Tuning};
 
 /// A LoRa receiver flags a preamble after this many symbols.
 const SENSE_SYMBOLS: u32 = 5;
@@ -30,6 +30,8 @@ pub struct Timing {
     pub clear: Delay,
     /// Each message between a node and its modem.
     pub cable: Delay,
+    /// From leaving one dial until it listens on the next.
+    pub retune: Delay,
 }
 
 impl Delay {
@@ -52,16 +54,29 @@ impl Delay {
 
 impl Timing {
     pub(crate) fn of(channel: &Channel) -> Self {
-        let sense = channel.lora().map_or(KISS_SENSE, |tuning| tuning.symbol() * SENSE_SYMBOLS);
+        let sense = channel.lora().map_or(KISS_SENSE, |tuning| Self::sense_at(&tuning));
         let [key_up, clear, cable] = match channel.radio.kind() {
-            ModemKind::Ideal | ModemKind::KissAckmode | ModemKind::Kiss => Default::default(),
+            ModemKind::Ideal | ModemKind::KissAckmode | ModemKind::Kiss | ModemKind::Direwolf => {
+                Default::default()
+            }
             ModemKind::Sx1262 => [(1000, 4, 1000), (500, 0, 1000), (200, 4, 1000)],
             // Its library restarts the oscillator after each frame, which takes 5 ms.
             ModemKind::MeshCore => [(3000, 5, 2000), (6000, 0, 2000), (1000, 5, 1000)],
             ModemKind::RNode => [(1000, 20, 1000), (500, 0, 1000), (1000, 87, 1000)],
         }
         .map(|(fixed, each_byte, jitter)| Delay::micros(fixed, each_byte, jitter));
-        Self { sense, key_up, clear, cable }
+        let retune = match channel.radio.kind() {
+            // Six short commands on SPI, with the oscillator left running.
+            ModemKind::Sx1262 => Delay::micros(1000, 0, 500),
+            // Its library leaves reception and starts the oscillator again.
+            ModemKind::MeshCore => Delay::micros(10_000, 0, 5000),
+            _ => Delay::default(),
+        };
+        Self { sense, key_up, clear, cable, retune }
+    }
+
+    pub fn sense_at(tuning: &Tuning) -> Duration {
+        tuning.symbol() * SENSE_SYMBOLS
     }
 
     /// The shortest slot in which a frame that starts in one slot is sure to be sensed by the next.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_modem::{Access, Gate, GateOutput, ModemCommand, ModemEvent, Past, Record, Spec};
-use harbor_region::{Channel, ModemKind, Region};
+use harbor_modem::{Access, Dial, Gate, GateOutput, ModemCommand, ModemEvent, Past, Record, Spec};
+use harbor_region::{Apart, Band, Channel, ModemKind, Region};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,11 +14,15 @@ const LAWFUL: Duration = Duration::from_secs(360);
 const UNKNOWN: Past = Past::Unknown { at_most: Duration::MAX };
 
 fn channel(kind: ModemKind) -> Channel {
+    region(kind).channels.remove(0)
+}
+
+fn region(kind: ModemKind) -> Region {
     let text = "node = [{ name = 'a', kind = 'radio', storage_mib = 1 }]\nchannel = [{ name = 'c', \
                 members = ['a'], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 }]";
     let mut region = Region::parse(text).expect("a sound region");
     region.equip(kind);
-    region.channels.remove(0)
+    region
 }
 
 fn frame(bytes: usize) -> Bytes {
@@ -246,4 +250,66 @@ fn frames_that_a_modem_sends_late_count_from_then_also_after_a_crash() {
     life.restart();
     assert!(life.live(HOUR / 2, true) > LAWFUL / 4);
     assert!(life.peak() <= LAWFUL, "{:?}", life.peak());
+}
+
+#[test]
+fn a_frame_keeps_the_dial_that_it_was_given_on_and_is_charged_at_its_rate() {
+    let mut region = region(ModemKind::Sx1262);
+    region.give_sides(2);
+    let (now, channel, quick) = (Instant::ZERO, &region.channels[0], Dial { side: 2, rung: 3, softer_db: 0 });
+    let mut gate = Gate::new(now, channel, Past::Recorded(Record::default()));
+    gate.handle_event(now, ModemEvent::Attached);
+    let [go, send] = [ModemCommand::Tune(quick), ModemCommand::Transmit(frame(200))];
+    // No record is on disk yet, so the frame is still held when the node names a dial that the plan lacks.
+    for command in [go.clone(), send.clone(), ModemCommand::Tune(Dial { side: 3, ..quick })] {
+        gate.handle_command(now, command);
+    }
+    let mut passed = Vec::new();
+    while let Some(output) = gate.poll(now) {
+        match output {
+            GateOutput::ToDriver(command) => passed.push(command),
+            GateOutput::ToNode(_) => {}
+            GateOutput::Record(_) => gate.handle_recorded(),
+        }
+    }
+    assert_eq!(passed, [go, send, ModemCommand::Tune(Dial::HOME)]);
+    gate.handle_event(now, ModemEvent::Left);
+    let spent: Duration = gate.close(now).lumps.iter().map(|lump| lump.airtime).sum();
+    assert_eq!(spent, Duration::from_micros(110_400));
+}
+
+/// It has 10% at home and 1% aside.
+fn with_side_band(first_hz: u32) -> Channel {
+    let mut region = region(ModemKind::Sx1262);
+    region.give_sides(1);
+    let sides = region.channels[0].radio.sides.as_mut().expect("side turns");
+    (sides.frequencies_hz[0], sides.apart) =
+        (first_hz, Some(Apart { band: Band::Eu868, power_dbm: 14, duty: 0.01 }));
+    region.channels.remove(0)
+}
+
+#[test]
+fn each_sub_band_keeps_to_its_own_allowance_through_crashes_and_changes_of_plan() {
+    let mut life = Life { channel: with_side_band(866_000_000), ..Life::new(UNKNOWN) };
+    let send_on = |life: &mut Life, side| {
+        life.restart();
+        life.gate.handle_command(life.now, ModemCommand::Tune(Dial { side, ..Dial::HOME }));
+        life.live(Duration::from_secs(20), true)
+    };
+    let (mut home, mut aside) = (Duration::ZERO, Duration::ZERO);
+    for _ in 0..40 {
+        aside += send_on(&mut life, 1);
+        home += send_on(&mut life, 0);
+    }
+    assert!(LAWFUL / 2 < home && home <= LAWFUL * 9 / 10, "{home:?}");
+    assert!(LAWFUL / 20 < aside && aside <= LAWFUL * 9 / 100, "{aside:?}");
+
+    // The side frequencies may now be where the home was.
+    life.live(2 * HOUR, false);
+    (0..3).for_each(|_| _ = send_on(&mut life, 0));
+    life.channel = with_side_band(868_300_000);
+    assert_eq!(send_on(&mut life, 1), Duration::ZERO);
+    life.restart();
+    life.live(2 * HOUR, false);
+    assert!(send_on(&mut life, 1) > Duration::from_secs(15));
 }

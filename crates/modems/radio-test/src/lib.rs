@@ -5,8 +5,10 @@
 
 mod pair;
 mod report;
+mod retuning;
 mod trials;
 
 pub use pair::{Pair, RealPair};
 pub use report::{Direction, Report, Slots};
+pub use retuning::Away;
 pub use trials::{SurveyError, survey};

@@ -6,6 +6,8 @@ use std::time::Duration;
 use harbor_modem::{Delay, Reception, Spec, Window};
 use harbor_region::ModemKind;
 
+use crate::Away;
+
 pub(crate) const SHORT_BYTES: usize = 16;
 /// KISS's two FENDs and command byte.
 const FRAMING_BYTES: usize = 3;
@@ -36,6 +38,8 @@ pub struct Report {
     pub directions: [Direction; 2],
     /// `None` where the modems contend by their own rules, or don't hear each other.
     pub slots: Option<Slots>,
+    /// The slowest first. There are none unless the channel has side turns, and the modems hear each other.
+    pub aways: Vec<Away>,
 }
 
 impl Direction {
@@ -49,7 +53,7 @@ fn mean(delay: Delay, bytes: usize) -> Duration {
 }
 
 /// The tenth, fiftieth and ninetieth percentiles.
-fn spread<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<[T; 3]> {
+pub(crate) fn spread<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<[T; 3]> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
     (!values.is_empty()).then(|| [1, 5, 9].map(|tenths| values[(values.len() - 1) * tenths / 10]))
@@ -116,7 +120,7 @@ impl Report {
     }
 }
 
-fn ms(span: Duration) -> String {
+pub(crate) fn ms(span: Duration) -> String {
     format!("{:.1}", span.as_secs_f64() * 1e3)
 }
 
@@ -155,7 +159,13 @@ impl fmt::Display for Report {
         }
         row("sensing", self.sensing().map(ms), &ms(timing.sense))?;
         row("slot", self.least_slot().map(|least| format!("{} needed", ms(least))), &ms(self.spec.slot))?;
+        row(
+            "retune",
+            self.retune().map(ms),
+            &format!("{} to {}", ms(timing.retune.fixed), ms(timing.retune.most(0))),
+        )?;
         writeln!(f)?;
+        self.write_retuning(f)?;
         self.write_verdict(f)
     }
 }

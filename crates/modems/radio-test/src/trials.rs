@@ -1,15 +1,15 @@
-//! The three trials: frames one at a time, races from an idle channel, and races in adjacent slots.
+//! The four trials: frames one at a time, races from an idle channel, races in adjacent slots, and turns away from home.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_driver::Notice;
-use harbor_modem::{Access, Contention, Fault, Ledger, ModemCommand, ModemEvent, Spec};
+use harbor_modem::{Access, Contention, Dial, Fault, Ledger, ModemCommand, ModemEvent, Spec};
 use harbor_region::Channel;
 
 use crate::report::SHORT_BYTES;
-use crate::{Direction, Pair, Report, Slots};
+use crate::{Away, Direction, Pair, Report, Slots};
 
 /// A board may restart when its port is opened.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(40);
@@ -51,7 +51,12 @@ struct Trials<'a, P> {
 /// Each modem sends `frames` frames alone, half of them full, and then races the other.
 pub fn survey(pair: &mut impl Pair, channel: &Channel, frames: usize) -> Result<Report, SurveyError> {
     let spec = Spec::of(channel);
-    let short_frames = frames + HALVINGS as usize * RACES_A_HALVING;
+    let dials = (0..=spec.rungs).filter(|_| spec.retunes()).map(|rung| Dial {
+        side: spec.sides.min(1),
+        rung,
+        softer_db: 0,
+    });
+    let short_frames = frames + HALVINGS as usize * RACES_A_HALVING + dials.clone().count() * frames / 2;
     let needed =
         spec.airtime(spec.most_bytes) * frames as u32 + spec.airtime(SHORT_BYTES) * short_frames as u32;
     // The host keeps part of the allowance back.
@@ -78,7 +83,13 @@ pub fn survey(pair: &mut impl Pair, channel: &Channel, frames: usize) -> Result<
     } else {
         None
     };
-    Ok(Report { spec, directions: trials.directions, slots })
+    let directions = trials.directions.clone();
+    let mut aways = Vec::new();
+    for (dial, tuning) in dials.filter(|_| is_linked).filter_map(|dial| Some((dial, dial.tuning(channel)?))) {
+        let turns = (0..frames / 2).filter_map(|round| trials.send_away(round % 2, dial).transpose());
+        aways.push(Away { dial, tuning, sent: frames / 2, delays: turns.collect::<Result<_, _>>()? });
+    }
+    Ok(Report { spec, directions, slots, aways })
 }
 
 impl<P: Pair> Trials<'_, P> {
@@ -114,10 +125,10 @@ impl<P: Pair> Trials<'_, P> {
                     let oldest = flights.find(|flight| flight.side == side && flight.left.is_none());
                     oldest.into_iter().for_each(|flight| flight.left = Some(at));
                 }
-                Notice::Event(ModemEvent::Heard(frame)) => {
+                Notice::Event(ModemEvent::Heard(frame, reception)) => {
+                    self.directions[1 - side].receptions.extend(reception);
                     flights.filter(|flight| flight.frame == frame).for_each(|flight| flight.heard = Some(at))
                 }
-                Notice::Reception(reception) => self.directions[1 - side].receptions.push(reception),
                 Notice::Failed(cause) => return Err(SurveyError::Modem { side, cause }),
                 _ => {}
             }
@@ -153,6 +164,22 @@ impl<P: Pair> Trials<'_, P> {
         delays.extend(heard.map(|heard| heard - (given + self.spec.airtime(bytes))));
         direction.sent += 1;
         Ok(())
+    }
+
+    /// As in a side turn, the receiver speaks last at home, and the sender moves just after it. Gives the frame's delay, if it was heard.
+    fn send_away(&mut self, side: usize, dial: Dial) -> Result<Option<Duration>, SurveyError> {
+        self.send(1 - side, Duration::ZERO, SHORT_BYTES);
+        self.settle()?;
+        let timing = self.spec.timing;
+        self.pair.command(1 - side, ModemCommand::Tune(dial));
+        self.watch(self.pair.now() + timing.retune.jitter + timing.cable.jitter, |_| false)?;
+        let given = self.pair.now();
+        self.pair.command(side, ModemCommand::Tune(dial));
+        self.send(side, Duration::ZERO, SHORT_BYTES);
+        let heard = self.settle()?[0].heard;
+        [0, 1].into_iter().for_each(|side| self.pair.command(side, ModemCommand::Tune(Dial::HOME)));
+        self.watch(self.pair.now() + PAUSE, |_| false)?;
+        Ok(heard.map(|heard| heard - (given + self.spec.at(dial).airtime(SHORT_BYTES))))
     }
 
     /// Frames of one size that end together overlapped. Where ends are not reported, all that shows

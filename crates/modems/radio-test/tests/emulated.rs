@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_devices::Bench;
+use harbor_devices::{Ailment, Bench};
 use harbor_driver::Notice;
 use harbor_modem::ModemCommand;
 use harbor_physics::{Assumed, Profile};
@@ -86,4 +86,42 @@ fn it_counts_losses_and_says_what_it_cannot_judge() {
         Err(SurveyError::Duty { .. })
     ));
     assert!(play(ModemKind::Kiss, &[], 1, |_| {}).unwrap().is_linked());
+}
+
+/// Two modems that are this far apart on a channel that reaches 8 km. The map's first two nodes would have a lucky path.
+fn survey_with_sides(kind: ModemKind, km: f64, prepare: impl Fn(&mut Profile) -> Option<Ailment>) -> Report {
+    let text = format!(
+        "node = [{{ name = 'idle', kind = 'radio', storage_mib = 1 }}, {{ name = 'a', kind = 'radio', storage_mib = 1 }}, {{ name = 'b', kind = 'radio', storage_mib = 1, x_km = {km:?} }}]
+        channel = [{{ name = 'c', members = ['a', 'b'], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1, range_km = 8 }}]"
+    );
+    let mut region = Region::parse(&text).expect("a sound region");
+    region.equip(kind);
+    region.give_sides(1);
+    let mut profile = Profile::of(&region.channels[0]);
+    let ailment = prepare(&mut profile);
+    let mut bench = Bench::new(&region, profile, 1);
+    ailment.into_iter().for_each(|ailment| (0..2).for_each(|member| bench.afflict(member, ailment)));
+    survey(&mut Emulated(bench), &region.channels[0], 20).expect("a survey")
+}
+
+#[test]
+fn it_finds_a_links_quickest_rate_and_the_time_to_retune() {
+    for kind in [ModemKind::Sx1262, ModemKind::MeshCore] {
+        let [near, far] = [0.1, 8.0].map(|km| survey_with_sides(kind, km, |_| None));
+        assert!(near.to_string().contains("quickest rate is SF5, or 15625 bit/s"), "{near}");
+        assert!(far.quickest().is_some_and(|away| away.dial.rung < 2), "{far}");
+        let assumed = near.spec.timing.retune;
+        assert!((assumed.fixed / 2..assumed.most(0)).contains(&near.retune().unwrap()), "{near}");
+    }
+}
+
+#[test]
+fn it_finds_out_a_board_that_is_slow_to_retune_or_goes_on_listening_at_home() {
+    let slow = survey_with_sides(ModemKind::MeshCore, 0.1, |profile| {
+        (0..2).for_each(|_| profile.double(Assumed::Retune));
+        None
+    });
+    assert!(slow.to_string().contains("too slow for side turns"), "{slow}");
+    let stuck = survey_with_sides(ModemKind::MeshCore, 0.1, |_| Some(Ailment::StaysPut));
+    assert!(stuck.to_string().contains("don't follow a retune"), "{stuck}");
 }

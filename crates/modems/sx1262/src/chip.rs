@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_modem::Reception;
+use harbor_modem::{Dial, Reception};
 
 use crate::{Antenna, Board};
 
@@ -19,7 +19,9 @@ const READ_BUFFER: u8 = 0x1E;
 pub(crate) const SET_STANDBY: u8 = 0x80;
 const SET_RX: u8 = 0x82;
 const SET_TX: u8 = 0x83;
+const SET_CAD_PARAMS: u8 = 0x88;
 const SET_PACKET_PARAMS: u8 = 0x8C;
+const SET_CAD: u8 = 0xC5;
 
 /// GetStatus, which changes nothing. A sleeping chip loses the command that wakes it.
 pub(crate) const WAKE: [u8; 2] = [0xC0, 0x00];
@@ -28,6 +30,10 @@ pub(crate) const IQ_REGISTER: u16 = 0x0736;
 
 const STANDBY_WITH_OSCILLATOR: u8 = 0x01;
 const RX_CONTINUOUS: [u8; 3] = [0xFF; 3];
+/// A scan takes two symbols, and ends in standby. Its thresholds are RadioLib's: the least, and a peak of this over the spreading factor.
+const CAD_TWO_SYMBOLS: u8 = 0x01;
+const CAD_LEAST: u8 = 10;
+const CAD_PEAK_OVER_FACTOR: u8 = 13;
 /// The unit of the chip's timers.
 const TICK: Duration = Duration::from_nanos(15_625);
 
@@ -39,10 +45,12 @@ pub(crate) mod irq {
     pub const HEADER_VALID: u16 = 1 << 4;
     pub const HEADER_ERROR: u16 = 1 << 5;
     pub const CRC_ERROR: u16 = 1 << 6;
+    pub const CAD_DONE: u16 = 1 << 7;
+    pub const CAD_DETECTED: u16 = 1 << 8;
     pub const TIMEOUT: u16 = 1 << 9;
     /// A valid header matters only when a frame waits, so it wakes nobody.
-    pub const ON_DIO1: u16 = TX_DONE | RX_DONE | PREAMBLE | HEADER_ERROR | TIMEOUT;
-    pub const ALL: u16 = ON_DIO1 | HEADER_VALID | CRC_ERROR;
+    pub const ON_DIO1: u16 = TX_DONE | RX_DONE | PREAMBLE | HEADER_ERROR | CAD_DONE | TIMEOUT;
+    pub const ALL: u16 = ON_DIO1 | HEADER_VALID | CRC_ERROR | CAD_DETECTED;
 }
 
 /// The flags, and where the last frame heard lies and how strong it was.
@@ -89,15 +97,18 @@ impl<B: Board> Chip<B> {
     }
 
     /// Reads the flags and clears those that were set, so that none that comes meanwhile is lost.
-    pub fn take_snapshot(&mut self) -> io::Result<Snapshot> {
+    pub fn take_snapshot(&mut self, dial: Dial) -> io::Result<Snapshot> {
         let (mut flags, mut buffer) = ([GET_IRQ_STATUS, 0, 0, 0], [GET_RX_BUFFER_STATUS, 0, 0, 0]);
         let mut packet = [GET_PACKET_STATUS, 0, 0, 0, 0];
         self.board.transfer(&mut [&mut flags, &mut buffer, &mut packet])?;
         if flags[2..] != [0, 0] {
             self.command(CLEAR_IRQ_STATUS, &[&flags[2..]])?;
         }
-        let reception =
-            Reception { rssi_dbm: f32::from(packet[2]) / -2.0, snr_db: f32::from(packet[3] as i8) / 4.0 };
+        let reception = Reception {
+            rssi_dbm: f32::from(packet[2]) / -2.0,
+            snr_db: f32::from(packet[3] as i8) / 4.0,
+            dial,
+        };
         Ok(Snapshot {
             flags: u16::from_be_bytes([flags[2], flags[3]]),
             length: buffer[2],
@@ -115,9 +126,22 @@ impl<B: Board> Chip<B> {
         self.stand_by()?;
         self.set_length(frame.len() as u8)?;
         self.command(WRITE_BUFFER, &[&[0], frame])?;
-        self.command(CLEAR_IRQ_STATUS, &[&irq::ALL.to_be_bytes()])?;
+        self.clear_flags()?;
         self.board.set_antenna(Antenna::Transmit)?;
         self.command(SET_TX, &[&ticks(limit)])
+    }
+
+    /// Looks for the chirps of a frame, which the chip calls channel activity detection.
+    pub fn scan(&mut self, spreading_factor: u8) -> io::Result<()> {
+        self.stand_by()?;
+        let thresholds = [spreading_factor + CAD_PEAK_OVER_FACTOR, CAD_LEAST];
+        self.command(SET_CAD_PARAMS, &[&[CAD_TWO_SYMBOLS], &thresholds, &[0; 4]])?;
+        self.clear_flags()?;
+        self.command(SET_CAD, &[])
+    }
+
+    pub fn clear_flags(&mut self) -> io::Result<()> {
+        self.command(CLEAR_IRQ_STATUS, &[&irq::ALL.to_be_bytes()])
     }
 
     pub fn listen(&mut self) -> io::Result<()> {

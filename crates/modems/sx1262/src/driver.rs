@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Driver, Fault, Hold, ModemCommand, ModemEvent, ReceiverFault, Reception, Spec};
+use harbor_modem::{Dial, Driver, Fault, Hold, ModemCommand, ModemEvent, ReceiverFault, Spec};
 use harbor_region::{Channel, Tuning, Wiring};
 
 use crate::chip::{Chip, irq};
+use crate::setup::{CHIP_DBM, chip_dbm};
 use crate::{Board, ChipError};
 
 const CHECK_EVERY: Duration = Duration::from_secs(10);
@@ -32,6 +33,9 @@ enum State {
     Receiving {
         until: Instant,
     },
+    Scanning {
+        until: Instant,
+    },
     Sending {
         until: Instant,
     },
@@ -39,10 +43,12 @@ enum State {
 
 pub struct Sx1262<B> {
     chip: Chip<B>,
+    channel: Channel,
+    wiring: Wiring,
+    /// The next two are those of this dial.
+    dial: Dial,
     spec: Spec,
     tuning: Tuning,
-    wiring: Wiring,
-    header_time: Duration,
     state: State,
     /// When the last preamble was flagged.
     preamble_at: Instant,
@@ -50,7 +56,6 @@ pub struct Sx1262<B> {
     check_at: Instant,
     gain_reset_at: Instant,
     events: VecDeque<ModemEvent>,
-    reception: Option<Reception>,
     has_sent: bool,
 }
 
@@ -65,10 +70,12 @@ impl<B: Board> Sx1262<B> {
     ) -> Result<Self, ChipError> {
         let (spec, tuning) = (Spec::of(channel), channel.lora().ok_or(ChipError::Unsupported("channel"))?);
         let mut chip = Chip { board, preamble_symbols: spec.kind.preamble_symbols(&tuning), iq_setup: 0 };
+        channel.tuning_on(1).map(|side| chip_dbm(&side, wiring)).transpose()?;
         chip.set_up(&tuning, wiring)?;
         Ok(Self {
-            header_time: tuning.symbol() * (u32::from(chip.preamble_symbols) + HEADER_SYMBOLS),
             chip,
+            channel: channel.clone(),
+            dial: Dial::HOME,
             spec,
             tuning,
             wiring: wiring.clone(),
@@ -78,7 +85,6 @@ impl<B: Board> Sx1262<B> {
             check_at: now + CHECK_EVERY,
             gain_reset_at: now + GAIN_RESET_EVERY,
             events: [ModemEvent::Attached].into(),
-            reception: None,
             has_sent: false,
         })
     }
@@ -87,9 +93,25 @@ impl<B: Board> Sx1262<B> {
         &mut self.chip.board
     }
 
+    fn header_time(&self) -> Duration {
+        self.tuning.symbol() * (u32::from(self.chip.preamble_symbols) + HEADER_SYMBOLS)
+    }
+
+    /// A frame that it is receiving is lost.
+    fn retune(&mut self, now: Instant) -> Result<(), ChipError> {
+        let is_free = !matches!(self.state, State::Sending { .. });
+        let Some(dial) = is_free.then(|| self.hold.poll_retune(now)).flatten() else { return Ok(()) };
+        self.tuning = dial.tuning(&self.channel).ok_or(ChipError::Unsupported("channel"))?;
+        let dbm = chip_dbm(&self.tuning, &self.wiring)? - i16::from(dial.softer_db);
+        self.chip.retune(&self.tuning, dbm.max(*CHIP_DBM.start()))?;
+        (self.dial, self.spec) = (dial, self.spec.at(dial));
+        self.set_clear(now);
+        Ok(())
+    }
+
     /// Reads the flags, and acts on them.
     fn attend(&mut self, now: Instant) -> Result<(), ChipError> {
-        let snapshot = self.chip.take_snapshot()?;
+        let snapshot = self.chip.take_snapshot(self.dial)?;
         let has = |flags| snapshot.flags & flags != 0;
         if snapshot.flags & !irq::ALL != 0 {
             return Err(ChipError::Absent);
@@ -106,10 +128,18 @@ impl<B: Board> Sx1262<B> {
             }
             return Ok(());
         }
+        if let State::Scanning { .. } = self.state {
+            if has(irq::CAD_DONE) {
+                self.chip.listen()?;
+                self.hold.end_scan(now, has(irq::CAD_DETECTED));
+                self.set_clear(now);
+            }
+            return Ok(());
+        }
         if has(irq::RX_DONE) && !has(irq::CRC_ERROR) {
             let frame = self.chip.read_frame(&snapshot)?;
-            self.events.extend((!frame.is_empty()).then_some(ModemEvent::Heard(frame)));
-            self.reception = Some(snapshot.reception);
+            self.events
+                .extend((!frame.is_empty()).then_some(ModemEvent::Heard(frame, Some(snapshot.reception))));
             self.hold.handle_heard();
         } else if has(irq::RX_DONE | irq::HEADER_ERROR) {
             self.events.push_back(ModemEvent::Garbled);
@@ -118,12 +148,13 @@ impl<B: Board> Sx1262<B> {
         let has_ended = has(irq::RX_DONE | irq::HEADER_ERROR);
         if has(irq::PREAMBLE) && (!has_ended || matches!(self.state, State::Receiving { .. })) {
             self.preamble_at = now;
-            self.set_busy(now, now + self.header_time);
+            self.set_busy(now, now + self.header_time());
+            self.events.extend((self.hold.is_watched && self.hold.is_busy()).then_some(ModemEvent::Sensed));
         } else if has_ended {
             self.set_clear(now);
         }
         if has(irq::HEADER_VALID) && !has_ended {
-            self.set_busy(now, self.preamble_at + self.header_time + self.spec.airtime(u8::MAX.into()));
+            self.set_busy(now, self.preamble_at + self.header_time() + self.spec.airtime(u8::MAX.into()));
         }
         Ok(())
     }
@@ -143,9 +174,9 @@ impl<B: Board> Sx1262<B> {
     /// When the flags must be read, though no interrupt has come.
     fn look_at(&self) -> Option<Instant> {
         match self.state {
-            State::Listening => self.hold.due(),
+            State::Listening => self.hold.scan_at().or(self.hold.due()),
             State::Receiving { until } => (!self.hold.is_empty()).then_some(until),
-            State::Sending { until } => Some(until),
+            State::Scanning { until } | State::Sending { until } => Some(until),
         }
     }
 
@@ -154,14 +185,20 @@ impl<B: Board> Sx1262<B> {
         self.attend(now)?;
         match self.state {
             State::Sending { .. } => return Err(ChipError::Unfinished),
+            State::Scanning { .. } => return Err(ChipError::Lost),
             _ if was_sending => return Err(ChipError::Interrupt),
             State::Receiving { until } if until <= now => self.set_clear(until),
             State::Receiving { .. } => {}
+            State::Listening if self.hold.scan_at().is_some_and(|at| at <= now) => {
+                self.chip.scan(self.tuning.spreading_factor)?;
+                self.state = State::Scanning { until: now + self.header_time() + HOST_GRACE };
+            }
             State::Listening => {
                 let Some(frame) = self.hold.release(now) else { return Ok(()) };
                 let airtime = self.spec.airtime(frame.len());
                 self.chip.transmit(&frame, airtime + CHIP_GRACE)?;
                 self.state = State::Sending { until: now + airtime + HOST_GRACE };
+                self.events.extend(self.hold.is_watched.then_some(ModemEvent::Sending));
             }
         }
         Ok(())
@@ -177,13 +214,13 @@ impl<B: Board> Sx1262<B> {
         Err(ChipError::Interrupt)
     }
 
-    /// Not while a frame waits, or may be arriving.
+    /// Not while a frame waits or may be arriving, nor in a turn away from home.
     fn gain_reset_at(&self) -> Option<Instant> {
         match self.state {
-            _ if !self.hold.is_empty() => None,
+            _ if !self.hold.is_empty() || self.dial != Dial::HOME => None,
             State::Listening => Some(self.gain_reset_at),
             State::Receiving { until } => Some(self.gain_reset_at.max(until + QUIET)),
-            State::Sending { .. } => None,
+            State::Scanning { .. } | State::Sending { .. } => None,
         }
     }
 
@@ -199,7 +236,7 @@ impl<B: Board> Sx1262<B> {
     }
 
     fn check_at(&self) -> Option<Instant> {
-        (!matches!(self.state, State::Sending { .. })).then_some(self.check_at)
+        matches!(self.state, State::Listening | State::Receiving { .. }).then_some(self.check_at)
     }
 }
 
@@ -210,6 +247,7 @@ impl<B: Board> Driver for Sx1262<B> {
 
     fn drive(&mut self, now: Instant) -> Result<(), Fault> {
         self.serve_interrupts(now)?;
+        self.retune(now)?;
         if self.look_at().is_some_and(|at| at <= now) {
             self.look(now)?;
         }
@@ -221,6 +259,7 @@ impl<B: Board> Driver for Sx1262<B> {
             self.reset_gain(now)?;
         }
         self.serve_interrupts(now)?;
+        self.retune(now)?;
         if self.hold.has_sent_blind() && !matches!(self.state, State::Sending { .. }) {
             return Err(ReceiverFault::NeverClear.into());
         }
@@ -237,9 +276,5 @@ impl<B: Board> Driver for Sx1262<B> {
 
     fn poll_event(&mut self) -> Option<ModemEvent> {
         self.events.pop_front()
-    }
-
-    fn take_reception(&mut self) -> Option<Reception> {
-        self.reception.take()
     }
 }

@@ -1,8 +1,9 @@
 //! Bringing the chip from reset to listening, and checking that it still is.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use harbor_region::{Tuning, Wiring};
+use harbor_region::{ModemKind, Tuning, Wiring};
 
 use crate::chip::{Chip, IQ_REGISTER, SET_STANDBY, irq, ticks};
 use crate::{Board, ChipError};
@@ -50,7 +51,15 @@ const MODE_RX: u8 = 0x50;
 /// A voltage's code is its place here.
 const TCXO_MV: [u16; 8] = [1600, 1700, 1800, 2200, 2400, 2700, 3000, 3300];
 const TCXO_START: Duration = Duration::from_millis(5);
+pub(crate) const CHIP_DBM: RangeInclusive<i16> = -9..=22;
 const CRYSTAL_HZ: u64 = 32_000_000;
+
+/// What to ask of the chip, for that power at the antenna socket.
+pub(crate) fn chip_dbm(tuning: &Tuning, wiring: &Wiring) -> Result<i16, ChipError> {
+    Some(i16::from(tuning.power_dbm) - i16::from(wiring.gain_db))
+        .filter(|dbm| CHIP_DBM.contains(dbm))
+        .ok_or(ChipError::Unsupported("power_dbm, as the chip gives -9 to 22"))
+}
 
 impl<B: Board> Chip<B> {
     pub(crate) fn set_up(&mut self, tuning: &Tuning, wiring: &Wiring) -> Result<(), ChipError> {
@@ -84,7 +93,7 @@ impl<B: Board> Chip<B> {
         self.command(SET_DIO2_AS_SWITCH, &[&[wiring.dio2_switch.into()]])?;
         self.command(SET_PACKET_TYPE, &[&[LORA]])?;
         self.tune(tuning)?;
-        self.set_power(i16::from(tuning.power_dbm) - i16::from(wiring.gain_db))?;
+        self.set_power(chip_dbm(tuning, wiring)?)?;
         self.command(SET_BUFFER_BASE_ADDRESS, &[&[0, 0]])?;
         self.command(SET_FALLBACK_MODE, &[&[FALL_BACK_TO_OSCILLATOR]])?;
         self.command(SET_DIO_IRQ_PARAMS, &[&irq::ALL.to_be_bytes(), &irq::ON_DIO1.to_be_bytes(), &[0; 4]])?;
@@ -109,7 +118,6 @@ impl<B: Board> Chip<B> {
     }
 
     fn tune(&mut self, tuning: &Tuning) -> Result<(), ChipError> {
-        let bandwidth = tuning.bandwidth_code().ok_or(ChipError::Unsupported("bandwidth_hz"))?;
         let mhz = tuning.frequency_hz / 1_000_000;
         // The image is calibrated over a span, in steps of 4 MHz.
         let span = match mhz {
@@ -119,11 +127,7 @@ impl<B: Board> Chip<B> {
             _ => return Err(ChipError::Unsupported("frequency_hz")),
         };
         self.command(CALIBRATE_IMAGE, &[&span])?;
-        let steps = ((u64::from(tuning.frequency_hz) << 25) + CRYSTAL_HZ / 2) / CRYSTAL_HZ;
-        self.command(SET_RF_FREQUENCY, &[&(steps as u32).to_be_bytes()])?;
-        let modulation =
-            [tuning.spreading_factor, bandwidth, tuning.coding_rate - 4, tuning.is_low_rate().into()];
-        self.command(SET_MODULATION_PARAMS, &[&modulation])?;
+        self.set_frequency_and_rate(tuning)?;
         self.iq_setup = self.read_registers(IQ_REGISTER, 1)?[0] | USUAL_IQ;
         self.set_length(u8::MAX)?;
         // Erratum 15.1.
@@ -132,10 +136,27 @@ impl<B: Board> Chip<B> {
         Ok(self.write_registers(RX_GAIN_REGISTER, &[BOOSTED_GAIN])?)
     }
 
+    /// Within the band and the bandwidth that it was set up for. It reads nothing and keeps the oscillator running, so it
+    /// takes under a millisecond. The chip takes these settings only in standby.
+    pub(crate) fn retune(&mut self, tuning: &Tuning, dbm: i16) -> Result<(), ChipError> {
+        self.stand_by()?;
+        self.set_frequency_and_rate(tuning)?;
+        self.command(SET_TX_PARAMS, &[&[dbm as u8, RAMP_200_US]])?;
+        self.clear_flags()?;
+        Ok(self.listen()?)
+    }
+
+    fn set_frequency_and_rate(&mut self, tuning: &Tuning) -> Result<(), ChipError> {
+        let bandwidth = tuning.bandwidth_code().ok_or(ChipError::Unsupported("bandwidth_hz"))?;
+        let steps = ((u64::from(tuning.frequency_hz) << 25) + CRYSTAL_HZ / 2) / CRYSTAL_HZ;
+        self.command(SET_RF_FREQUENCY, &[&(steps as u32).to_be_bytes()])?;
+        self.preamble_symbols = ModemKind::Sx1262.preamble_symbols(tuning);
+        let modulation =
+            [tuning.spreading_factor, bandwidth, tuning.coding_rate - 4, tuning.is_low_rate().into()];
+        Ok(self.command(SET_MODULATION_PARAMS, &[&modulation])?)
+    }
+
     fn set_power(&mut self, dbm: i16) -> Result<(), ChipError> {
-        if !(-9..=22).contains(&dbm) {
-            return Err(ChipError::Unsupported("power_dbm, as the chip gives -9 to 22"));
-        }
         self.command(SET_PA_CONFIG, &[&HIGH_POWER_AMPLIFIER])?;
         self.command(SET_TX_PARAMS, &[&[dbm as u8, RAMP_200_US]])?;
         // Erratum 15.2.

@@ -62,6 +62,10 @@ impl<D: Disk> Context<'_, D> {
     /// For a bundle that has found no room. Whoever has it must keep it and try again, but a recipient who is attached
     /// here need not wait for that, and nor need a file that could go on. True if it does.
     pub fn show_unstored(&mut self, bundle: Bundle) -> bool {
+        let sealed_bytes = bundle.envelope.sealed.len() as u64;
+        if bundle.route.target == self.me && self.custody.is_too_large_to_wait(sealed_bytes) {
+            self.changes.oversized.push(bundle.clone());
+        }
         if self.directory.is_attended(bundle.envelope.to) {
             self.changes.unstored.push(bundle);
             return false;

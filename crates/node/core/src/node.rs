@@ -1,4 +1,4 @@
-//! The state machine that a driver runs, and the order in which its parts get their turns.
+//! The state machine that a driver runs, and its inputs.
 
 use std::io;
 use std::sync::Arc;
@@ -7,29 +7,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_bundle::{Bundle, Instant, Lane};
-use harbor_carrier::{Carrier, Ticket, Verdict};
+use harbor_carrier::{Arrival, Ticket};
 use harbor_region::NodeId;
-use harbor_routing::{CarrierId, Graph, Router};
+use harbor_routing::{CarrierId, Graph, Reserve, Router};
 use harbor_store::{Disk, Key, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::{Apps, Deposits, Desks};
+use crate::apps::{Apps, Deposits, Desks, Unproven};
 use crate::context::Context;
 use crate::custody::{Ack, Books, Custody};
-use crate::mirror::ties::{self, Ties};
+use crate::mirror::ties::Ties;
 use crate::mirror::{Copies, Duplicates, Guardian, Mirroring};
+use crate::remarks::{Bearer, Remarks};
+use crate::safe::{self, Safe};
 use crate::status::{Status, Tally};
 use crate::stranded;
+use crate::surrender;
 use crate::transit::{Stuck, Transit};
+use crate::truck::Truck;
 use crate::upkeep::{Changes, Receipts, Sweep};
 use crate::whereabouts::{Directory, Whereabouts};
-
-/// Carriers may answer at once. After this many rounds of that, `drive` returns for a while.
-const MAX_ROUNDS: usize = 3;
-
-/// Seldom enough that a busy node hardly notices growing its queues again.
-const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 /// The driver's name for one connection from apps. It is never used for another while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +49,11 @@ pub struct Node<D> {
     ties: Ties,
     duplicates: Duplicates,
     mirroring: Mirroring,
+    reserve: Reserve,
     guardian: Guardian,
     tally: Tally,
+    remarks: Remarks,
+    truck: Truck,
     bulletin_records: Vec<(Key, Vec<u8>)>,
     /// The last reading of the plan's clock, and when it was made.
     plan_time: Option<(Instant, Duration)>,
@@ -60,24 +61,32 @@ pub struct Node<D> {
     wants_sync: bool,
     /// The last `drive` stopped before the carriers had seen all that it did.
     unfinished: bool,
+    /// It has had input since the last `drive`.
+    is_stirred: bool,
+    naps: turn::Naps,
 }
 
-/// Borrows what the parts share, and leaves the parts themselves free.
+/// Borrows what the parts share, and leaves the parts themselves free. Whoever has that may give any of them work.
 macro_rules! context {
     ($node:ident, $now:ident) => {
-        &mut Context {
-            now: $now,
-            me: $node.id,
-            custody: &mut $node.custody,
-            directory: &mut $node.directory,
-            changes: &mut $node.changes,
-            routes: &mut $node.router,
-            ties: &mut $node.ties,
-            duplicates: &mut $node.duplicates,
-            tally: &mut $node.tally,
+        &mut {
+            $node.is_stirred = true;
+            Context {
+                now: $now,
+                me: $node.id,
+                custody: &mut $node.custody,
+                directory: &mut $node.directory,
+                changes: &mut $node.changes,
+                routes: &mut $node.router,
+                ties: &mut $node.ties,
+                duplicates: &mut $node.duplicates,
+                tally: &mut $node.tally,
+            }
         }
     };
 }
+
+mod turn;
 
 impl<D: Disk> Node<D> {
     /// Takes up whatever the disk holds. It fails only if the disk can't be read, or is not a node's. Challenges
@@ -88,23 +97,31 @@ impl<D: Disk> Node<D> {
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let (mut needless, mut bulletin_records) = (Vec::new(), Vec::new());
         let (mut deposits, mut desks) = (Deposits::new(quota_bytes), Desks::new(now));
+        let (mut remarks, mut truck) = (Remarks::default(), Truck::default());
+        let (mut safe, mut unproven) = (Safe::new(id), Unproven::default());
         let (mut copies, mut ties_rng) = (Copies::default(), rng.clone());
         ties_rng.set_stream(1);
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
-        let mut custody =
-            Custody::open(id, disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
+        let mut custody = Custody::open(id, disk, store_config, now, |key, bytes| {
+            match directory.replay(key, bytes) {
                 Some(superseded) => needless.extend(superseded),
                 None if bytes.first() == Some(&crate::BULLETIN_RECORD) => {
                     bulletin_records.push((key, bytes.to_vec()))
                 }
                 None if deposits.replay(key, bytes) || desks.replay(key, bytes) => {}
-                None if copies.replay(key, bytes) => {}
+                None if safe::replay(&mut safe, key, bytes) => {}
+                None if copies.replay(key, bytes) || remarks.replay(key, bytes) => {}
+                None if unproven.replay(key, bytes) || truck.replay(key, bytes) => {}
                 // It may be a later version's, so it stays.
-                None => tally.drop("unknown_record"),
-            })
-            .map_err(io::Error::other)?;
+                None => return tally.drop("unknown_record"),
+            }
+            debug_assert!(crate::RECORD_TYPES.contains(&bytes[0]), "RECORD_TYPES lacks {:02x}", bytes[0]);
+        })
+        .map_err(io::Error::other)?;
         needless.into_iter().for_each(|key| custody.store_mut().remove(key));
-        let apps = Apps::new(graph.plan(), rng.random(), deposits, desks);
+        custody.resume_draining();
+        let mut apps = Apps::new(graph.plan(), rng.random(), deposits, desks, safe);
+        apps.unproven = unproven;
         let mut router = Router::new(now, graph, id, rng.random());
         if !custody.clock.uptime_at_boot.is_zero() {
             router.handle_earlier_life(now);
@@ -120,23 +137,29 @@ impl<D: Disk> Node<D> {
             ties: Ties::new(ties_rng),
             duplicates: Duplicates::default(),
             mirroring: Mirroring::default(),
+            reserve: Reserve::Ample,
             guardian: Guardian::new(copies),
             rng,
             transit: Transit::default(),
             sweep: Sweep::new(now),
             receipts: Receipts::default(),
             tally,
+            remarks,
+            truck,
             bulletin_records,
             plan_time: None,
             next_tidy: now,
             wants_sync: false,
             unfinished: true,
+            is_stirred: true,
+            naps: turn::Naps::default(),
         })
     }
 
     /// Without them, the node gives its residents no passes, takes only their signatures from abroad, and has no letters with
     /// dispatchers there.
     pub fn set_keys(&mut self, keys: &harbor_region::NodeKeys) {
+        self.is_stirred = true;
         self.whereabouts.passes.keys = Some(keys.clone());
         self.apps.desks.set_keys(keys);
     }
@@ -149,7 +172,20 @@ impl<D: Disk> Node<D> {
         newest: u64,
         step_after: impl FnMut(u64) -> Option<Bytes>,
     ) -> bool {
-        self.apps.desks.mail_plans(context!(self, now), newest, step_after)
+        let was_stirred = self.is_stirred;
+        let has_mail = self.apps.desks.mail_plans(context!(self, now), newest, step_after);
+        self.is_stirred = was_stirred || has_mail;
+        has_mail
+    }
+
+    /// Sends the driver's letter about alerts to a node of another county, or to its heir. Call it between drives.
+    pub fn mail_alerts(&mut self, now: Instant, to: NodeId, for_heirs: bool, letter: &[u8]) {
+        crate::whereabouts::alerts::write(context!(self, now), to, for_heirs, letter);
+    }
+
+    /// Those that have come.
+    pub fn take_alert_letters(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.changes.alert_letters)
     }
 
     /// A connection's first packet opens it.
@@ -159,15 +195,17 @@ impl<D: Disk> Node<D> {
 
     /// How much memory the driver holds of files that have yet to reach their apps.
     pub fn handle_unsent_bytes(&mut self, bytes: usize) {
-        self.apps.hear_unsent_bytes(bytes);
+        self.is_stirred |= self.apps.hear_unsent_bytes(bytes);
     }
 
     pub fn handle_app_closed(&mut self, connection: AppConnection) {
+        self.is_stirred = true;
         self.apps.handle_closed(&mut self.directory, connection);
     }
 
     /// Takes custody of one of the [`crate::Orphans`], unless there is no room. It is safe once the store's mark is durable.
     pub fn handle_orphan(&mut self, now: Instant, bundle: Bundle) -> bool {
+        self.is_stirred = true;
         let is_taken = self.custody.take_in_for_good(now, bundle.clone()).is_some();
         if !is_taken {
             let cx = context!(self, now);
@@ -184,6 +222,7 @@ impl<D: Disk> Node<D> {
 
     /// A letter from the [`crate::SecondFolder`]. The first says that there is one.
     pub fn handle_second_folder(&mut self, letter: Bytes) {
+        self.is_stirred = true;
         self.mirroring.folder.get_or_insert_default().incoming.push(letter);
     }
 
@@ -198,26 +237,51 @@ impl<D: Disk> Node<D> {
 
     /// Answers the sync that [`Node::poll_sync`] asked for.
     pub fn handle_synced(&mut self, now: Instant, ok: bool) {
+        self.is_stirred = true;
         self.custody.handle_synced(now, ok);
     }
 
     /// The wall clock's reading as time since the plan's zero. Give it at the start and whenever the clock steps.
     /// It only times planned windows, and it may be wrong.
     pub fn handle_plan_time(&mut self, now: Instant, reading: Duration) {
+        self.is_stirred = true;
         self.plan_time = Some((now, reading));
         self.router.handle_plan_time(now, reading.as_micros().try_into().unwrap_or(i64::MAX));
+    }
+
+    /// How much is left in the battery.
+    pub fn handle_reserve(&mut self, reserve: Reserve) {
+        self.reserve = reserve;
+    }
+
+    /// A node that has handed its mail over gets no texts, so one with an app attached serves to the last.
+    fn follow_reserve(&mut self, now: Instant) {
+        let is_needed = self.reserve == Reserve::Last && self.apps.attached() > 0;
+        let reserve = if is_needed { Reserve::Low } else { self.reserve };
+        if reserve != self.router.reserve() {
+            self.is_stirred = true;
+            self.router.handle_reserve(now, reserve);
+        }
+    }
+
+    /// Whether the node is trying a release, or is about to.
+    pub fn handle_trial(&mut self, is_on_trial: bool) {
+        self.is_stirred = true;
+        self.ties.note_trial(is_on_trial);
     }
 
     /// Takes up a new plan. Every handover is void, and carriers must report their contacts afresh. One that has
     /// been `replaced` gets no verdict on what the old one received, whose senders still hold it.
     pub fn handle_graph(&mut self, now: Instant, graph: Arc<Graph>, replaced: &[CarrierId]) {
         self.apps.set_plan(graph.plan());
-        let quotas = [self.custody.quota_bytes(), graph.plan().region.node(self.id).storage_bytes];
-        self.custody.set_quota(quotas[1]);
+        let quotas = [self.custody.planned_quota_bytes(), graph.plan().region.node(self.id).storage_bytes];
+        self.custody.plan_quota(quotas[1]);
         self.directory.set_quota(self.custody.store_mut(), quotas);
         self.apps.deposits.set_quota(self.custody.store_mut(), quotas);
         self.transit.begin_anew(self.id, self.router.graph(), &graph);
+        let reserve = self.router.reserve();
         self.router = Router::new(now, graph, self.id, self.rng.random());
+        self.router.handle_reserve(now, reserve);
         self.router.handle_earlier_life(now);
         if let Some((read_at, reading)) = self.plan_time {
             self.handle_plan_time(now, reading + (now - read_at));
@@ -226,67 +290,6 @@ impl<D: Disk> Node<D> {
         self.ties.forget_routes();
         self.apps.turn_away_those_with_no_treaty(context!(self, now));
         self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(carrier, _) if replaced.contains(carrier)));
-    }
-
-    /// Call it after `open`, after each batch of inputs to the node or a carrier, and at their deadlines. The
-    /// carriers are in the order in which the graph was given their segments.
-    pub fn drive(&mut self, now: Instant, carriers: &mut [&mut dyn Carrier]) {
-        self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);
-        self.sweep.drive(context!(self, now), &mut self.apps, &mut self.whereabouts);
-        for _ in 0..MAX_ROUNDS {
-            ties::drive(context!(self, now));
-            self.guardian.drive(context!(self, now), &mut self.apps.deposits);
-            self.receipts.drive(context!(self, now));
-            self.apps.answers.review(context!(self, now));
-            self.transit.forward(context!(self, now), &mut self.apps, &mut self.whereabouts);
-            while let Some(app) = self.whereabouts.poll_superseded() {
-                self.apps.supersede(context!(self, now), app);
-            }
-            self.apps.drive(context!(self, now));
-            self.whereabouts.drive(context!(self, now));
-            while let Some(ack) = self.custody.poll_ack() {
-                match ack {
-                    Ack::ToNode(carrier, arrival) => {
-                        carriers[carrier.index()].settle(now, arrival, Verdict::Kept)
-                    }
-                    Ack::ToApp(app, id) => self.mirroring.note_saved(now, app, id),
-                    Ack::Superseded(ticket) => {
-                        if let Some((key, entry)) = self.custody.redeem(ticket) {
-                            self.custody.let_go(now, key, &entry);
-                        }
-                    }
-                }
-            }
-            for ack in self.custody.give_up_misfits(now) {
-                match ack {
-                    Ack::ToNode(carrier, arrival) => {
-                        carriers[carrier.index()].settle(now, arrival, Verdict::Full)
-                    }
-                    Ack::ToApp(app, _) => self.apps.tell(app, ToApp::Resubmit),
-                    Ack::Superseded(_) => {}
-                }
-            }
-            self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));
-            self.mirroring.drive(context!(self, now), &mut self.apps);
-            for (app, id) in self.mirroring.take_saved(context!(self, now)) {
-                self.apps.tell(app, ToApp::Saved(id));
-            }
-            self.changes.letters.clear();
-            self.transit.send(context!(self, now), carriers);
-            self.unfinished =
-                self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);
-            if !self.unfinished {
-                break;
-            }
-        }
-        self.wants_sync |= self.custody.commit(now);
-        // This sets no deadline. Whatever wakes the node will do, be it only a neighbour's heartbeat.
-        if now >= self.next_tidy {
-            self.next_tidy = now + TIDY_EVERY;
-            self.custody.shrink();
-            self.transit.shrink(now, &self.custody);
-            self.apps.shrink();
-        }
     }
 
     pub fn poll_app(&mut self) -> Option<(AppConnection, Packet<ToApp>)> {
@@ -298,42 +301,45 @@ impl<D: Disk> Node<D> {
         std::mem::take(&mut self.wants_sync)
     }
 
-    /// It is in the past while a long job is being done in slices.
-    pub fn deadline(&self) -> Option<Instant> {
-        if self.unfinished || self.custody.has_unrouted() || self.custody.has_exposure_changes() {
-            return Some(Instant::ZERO);
-        }
-        let deadlines = [
-            self.router.deadline(),
-            self.transit.deadline(),
-            self.sweep.deadline(&self.custody, &self.router, &self.changes),
-            self.whereabouts.deadline(),
-            self.ties.deadline(self.router.epoch()),
-            self.mirroring.deadline(),
-            self.duplicates.deadline(),
-            self.guardian.deadline(),
-            self.custody.commit_deadline(),
-            self.apps.deadline(&self.custody),
-        ];
-        deadlines.into_iter().flatten().min()
-    }
-
     pub fn status(&self) -> Status {
         Status {
             mirror: self.ties.mirror().map(|node| self.router.graph().plan().region.node(node).name.clone()),
+            partners: self.ties.partners(self.router.graph(), self.id),
+            riding: self.truck.riding(),
             ..Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
         }
     }
 
-    /// For the fault simulator.
+    /// For the fault simulator. From now on, the node also checks that no part sleeps through its work.
     pub fn read_books(&mut self) -> Books {
-        self.custody.read_books()
+        self.naps.are_checked = true;
+        let others = self.transit.tickets().chain(self.apps.tickets()).chain(self.duplicates.tickets());
+        self.custody
+            .read_books(self.sweep.is_at_rest().then(|| self.router.tickets().chain(others).collect()))
     }
 
     pub fn stuck_emergency(&mut self, now: Instant) -> Option<Stuck> {
-        let both = [self.transit.stuck(context!(self, now)), self.apps.stuck_call(context!(self, now))];
+        let both = [
+            self.transit.stuck(context!(self, now), &self.remarks),
+            self.apps.stuck_call(context!(self, now)),
+        ];
         let count = both.iter().flatten().map(|stuck| stuck.count).sum();
         both.into_iter().flatten().max_by_key(|stuck| stuck.age_s).map(|oldest| Stuck { count, ..oldest })
+    }
+
+    /// Of the emergencies in [`Status::waiting`], how many are only desks' words to their callers.
+    pub fn waiting_replies(&mut self, now: Instant) -> u64 {
+        self.remarks.count_replies(now, &mut self.custody)
+    }
+
+    /// What waits here for these residents, but for receipts. `sorted` is kept from one look to the next.
+    pub fn waiting_mail(
+        &mut self,
+        now: Instant,
+        readers: &std::collections::BTreeMap<harbor_bundle::Mailbox, Vec<harbor_bundle::ResidentKey>>,
+        sorted: &mut crate::SortedMail,
+    ) -> Vec<(harbor_bundle::ResidentKey, harbor_bundle::bell::Waiting)> {
+        sorted.look(context!(self, now), readers)
     }
 
     /// Whether a path of unmetered links to the node is up.
@@ -348,6 +354,7 @@ impl<D: Disk> Node<D> {
 
     /// Sends the driver's own message one link along such a path, at the next drive. It may be lost.
     pub fn send_datagram(&mut self, now: Instant, target: NodeId, message: &[u8]) {
+        self.is_stirred = true;
         self.router.send_datagram(now, target, message);
     }
 
@@ -359,6 +366,7 @@ impl<D: Disk> Node<D> {
     /// The bundles that may be wanted where no IP path leads, for copying by hand. Each comes with its lane, and a
     /// ticket for each such place that `suits`.
     pub fn stranded(&mut self, suits: impl Fn(NodeId) -> bool) -> impl Iterator<Item = (Lane, Vec<Ticket>)> {
+        self.is_stirred = true;
         (0..self.custody.index.end() as u32).map(Key).filter_map(move |key| {
             let entry = self.custody.index.get(key)?;
             Some((
@@ -370,7 +378,8 @@ impl<D: Disk> Node<D> {
 
     /// The copy for one of those tickets, unless the bundle has left meanwhile. It fails if the disk does.
     pub fn copy(&mut self, now: Instant, ticket: Ticket) -> io::Result<Option<Bundle>> {
-        stranded::copy(now, &mut self.custody, ticket)
+        self.is_stirred = true;
+        stranded::copy(now, &mut self.custody, &mut self.remarks, ticket, Bearer::Stick)
     }
 
     /// Bundles that tell the homes which no IP path reaches who is staying here, and the gateways that `suits`
@@ -378,6 +387,28 @@ impl<D: Disk> Node<D> {
     pub fn notes_by_hand(&mut self, now: Instant, suits: impl Fn(NodeId) -> bool) -> Vec<Bundle> {
         let cx = context!(self, now);
         [Whereabouts::notes_by_hand(cx), self.apps.calls_by_hand(cx, suits)].concat()
+    }
+
+    /// All the mail that is here, for a node that has been revoked.
+    pub fn mail_to_surrender(&self) -> Vec<Ticket> {
+        surrender::held(&self.custody)
+    }
+
+    /// The copy for one of those tickets, unless the bundle has left meanwhile.
+    pub fn copy_to_surrender(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
+        self.is_stirred = true;
+        surrender::copy(now, &mut self.custody, ticket)
+    }
+
+    /// Takes a bundle from a revoked neighbour, and settles its arrival once that is durable. False if there is no room.
+    pub fn handle_surrendered(
+        &mut self,
+        now: Instant,
+        (carrier, arrival): (CarrierId, Arrival),
+        bundle: Bundle,
+    ) -> bool {
+        let is_taken = surrender::take(context!(self, now), bundle);
+        is_taken.then(|| self.custody.acknowledge(Ack::ToNode(carrier, arrival))).is_some()
     }
 
     /// The records that began with [`crate::BULLETIN_RECORD`] when the store was opened.

@@ -30,6 +30,8 @@ pub enum Topic {
     Passes,
     Files,
     Receipts,
+    ToDock,
+    FromDock,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +45,9 @@ pub struct Letter {
 impl Letter {
     pub fn errand(&self, to: NodeId) -> Errand {
         match self.topic {
-            Topic::ToMirror | Topic::FromMirror => Errand::Copies([self.from, to]),
+            Topic::ToMirror | Topic::FromMirror | Topic::ToDock | Topic::FromDock => {
+                Errand::Copies([self.from, to])
+            }
             Topic::Calls => Errand::Calls([self.from, to]),
             Topic::Passes | Topic::Files | Topic::Receipts => Errand::Word,
         }
@@ -121,6 +125,10 @@ pub fn take<D, T: DeserializeOwned>(cx: &mut Context<D>, topic: Topic) -> Vec<(N
         Some((from, postcard::from_bytes(&body).inspect_err(|_| cx.tally.drop("malformed_gossip")).ok()?))
     };
     letters.filter_map(read).collect()
+}
+
+pub fn has_any<D>(cx: &Context<D>, topic: Topic) -> bool {
+    cx.changes.letters.iter().any(|letter| letter.topic == topic)
 }
 
 /// Whether IP reaches another node by a way that has no window, whose bytes would be scarce.

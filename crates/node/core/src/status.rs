@@ -30,9 +30,18 @@ pub struct Status {
     /// The node that is first in line to keep copies of what waits here.
     #[serde(default)]
     pub mirror: Option<String>,
+    /// The nodes with which it may share copies, and so must not try a release.
+    #[serde(skip)]
+    pub partners: std::collections::BTreeSet<NodeId>,
+    /// Its battery is nearly flat, and no app is attached.
+    #[serde(skip)]
+    pub is_handing_over: bool,
     /// The copies that this node keeps for others. They are not among its live bytes.
     #[serde(default)]
     pub mirrored_bytes: u64,
+    /// The copies that it carries as a truck, by lane. They are not among those that wait.
+    #[serde(default)]
+    pub riding: [u64; 5],
     /// One for each neighbouring county.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub borders: Vec<BorderStatus>,
@@ -111,6 +120,9 @@ impl Status {
             in_mailboxes: census.in_mailboxes,
             kept_for_repair: census.kept,
             mirror: None,
+            is_handing_over: router.reserve() == harbor_routing::Reserve::Last,
+            partners: Default::default(),
+            riding: [0; 5],
             mirrored_bytes: custody.copy_bytes(),
             borders: border::status(custody, router),
             store: StoreStatus {
@@ -119,7 +131,7 @@ impl Status {
                 disk_bytes: store.file_bytes,
                 peak_disk_bytes: store.peak_file_bytes,
                 written_bytes: store.written_bytes,
-                quota_bytes: custody.quota_bytes(),
+                quota_bytes: custody.planned_quota_bytes(),
                 failing: store.failing,
                 hung: store.hung,
                 refuses_texts: custody.refuses_texts(),
@@ -127,7 +139,7 @@ impl Status {
             table_bytes: (custody.memory_bytes() + router.memory_bytes()) as u64,
             dedup_bytes: dedup_bytes as u64,
             peak_dedup_bytes: peak_dedup_bytes as u64,
-            counts: named("", tally.counts.clone()).collect(),
+            counts: named("", tally.counts.clone()).chain(named("ended_", custody.ends.named())).collect(),
             drops: drops.collect(),
         }
     }

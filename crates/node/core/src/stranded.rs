@@ -11,8 +11,8 @@ use harbor_region::NodeId;
 use harbor_routing::Router;
 use harbor_store::{Disk, Key};
 
-use crate::apps::is_spare;
-use crate::custody::{Course, Custody, Entry, Role, Stage};
+use crate::custody::{Course, Custody, Entry, Move, Role, Stage};
+use crate::remarks::{Bearer, Remarks};
 use crate::whereabouts::Directory;
 
 /// A bad block can take seconds to fail, and the node waits meanwhile.
@@ -67,23 +67,29 @@ fn within_county(router: &mut Router, entry: &Entry, course: Course) -> Vec<Cour
 }
 
 /// `None` if the bundle has left meanwhile.
-pub fn copy<D: Disk>(now: Instant, custody: &mut Custody<D>, offered: Ticket) -> io::Result<Option<Bundle>> {
+pub fn copy<D: Disk>(
+    now: Instant,
+    custody: &mut Custody<D>,
+    remarks: &mut Remarks,
+    offered: Ticket,
+    bearer: Bearer,
+) -> io::Result<Option<Bundle>> {
     let key = Key(offered.0 as u32);
-    let course = Course::to(
-        NodeId::numbered((offered.0 >> 32) as u16),
-        Stage::from_redirects((offered.0 >> 48) as u8 & 3),
-    );
+    let course = Course::to(target_of(offered), Stage::from_redirects((offered.0 >> 48) as u8 & 3));
     if custody.index.get(key).is_none_or(|entry| ticket(key, &entry, course) != offered) {
         return Ok(None);
     }
     let bundle = (0..READS).find_map(|_| custody.bundle(now, key)).ok_or(io::ErrorKind::InvalidData)?;
+    remarks.note_copy(now, custody, key, bearer);
     // No word of its delivery will come from abroad, so it stops counting as stuck until its keeper sends it again.
-    custody.index.update(key, |entry| {
-        if is_spare(entry) && entry.to.home.is_abroad() {
-            entry.lane = entry.lane.max(Lane::UrgentReceipt);
-        }
-    });
+    if let Some(entry) = custody.index.get(key).filter(|it| it.is_spare() && it.to.home.is_abroad()) {
+        custody.apply(entry.tag(key), Move::Lane(entry.lane.max(Lane::UrgentReceipt)));
+    }
     Ok(Some(Bundle { route: Route { overland: false, ..course.onto(bundle.route) }, ..bundle }))
+}
+
+pub fn target_of(ticket: Ticket) -> NodeId {
+    NodeId::numbered((ticket.0 >> 32) as u16)
 }
 
 /// From the top: 14 bits of the fingerprint, as the key may pass to another bundle, the stage, the target and the key.

@@ -34,6 +34,7 @@ fn segments() -> Vec<Segment> {
         delay: TURN,
         bytes_per_s: f64::from(PACKET_BYTES - HEADER_BYTES) / TURN.as_secs_f64(),
         framing: TURN,
+        turns: harbor_carrier::Turns::PLAIN,
         largest_sealed_bytes: PACKET_BYTES - HEADER_BYTES,
         capacity: Capacity::Metered {
             duty: Some(Duty { allowance: 200 * TURN, window: Duration::from_secs(86_400) }),
@@ -167,8 +168,15 @@ impl Sky {
         let to = ResidentKey::of(&signing(to)).mailbox(NodeId::at(to));
         let envelope =
             Envelope { to, kind: class.kind(), lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
-        let submit =
-            Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
+        let submit = Submit {
+            request: None,
+            envelope,
+            age: Duration::ZERO,
+            again: false,
+            seen_at: None,
+            train: None,
+            reader: None,
+        };
         self.say(from, ToNode::Submit(submit));
     }
 

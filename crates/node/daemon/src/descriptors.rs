@@ -2,8 +2,8 @@
 
 use harbor_phone_access::Pages;
 
-/// Twice what the busiest shelter is expected to bring.
-const MOST_APPS: usize = 4096;
+/// A shelter of 5,000, with room for the connections that its phones have given up.
+const MOST_APPS: usize = 8192;
 /// For the store's files, the links and the modems. Under a low limit they have half of it.
 const KEPT: usize = 1024;
 const APPS_TO_PORCH: usize = 32;

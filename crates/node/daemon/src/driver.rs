@@ -8,15 +8,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use harbor_bundle::Instant;
-use harbor_bundle::app::{Packet, ToApp};
 use harbor_driver::Acquaintance;
 use harbor_modem::{ModemEvent, Spec};
 use harbor_region::ChannelId;
-use harbor_stack::{Adoption, AppConnection, Input, LinkStatus, Output, Stack};
+use harbor_stack::{Adoption, Input, LinkStatus, Output, Stack};
 use harbor_status::overview::Overview;
 use harbor_status::{ModemReport, Report};
-use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clock::{PlanClock, Uptime, is_open};
@@ -35,6 +35,7 @@ use crate::modem::ModemHandle;
 use crate::names::Names;
 use crate::problems::{Concern, Problems};
 use crate::setup::{Setup, Worked};
+use crate::updates::Updates;
 use crate::{apps, http, links, rounds, stick};
 
 /// The longest that one batch keeps taking inputs, while the node keeps up. Modems wait meanwhile, and their slots are 10 ms.
@@ -66,6 +67,7 @@ pub struct Daemon {
     uptime: Uptime,
     plan_clock: PlanClock,
     links: Links,
+    updates: Updates,
     worked: Worked,
     remnants: RemnantsFile,
     radio_remnants: RemnantsFile,
@@ -73,7 +75,6 @@ pub struct Daemon {
     second_alerts: SecondAlerts,
     logbook: Logbook,
     problems: Problems,
-    apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
     door: Arc<apps::Door>,
     modems: BTreeMap<ChannelId, ModemHandle>,
     attached: BTreeSet<ChannelId>,
@@ -169,10 +170,12 @@ impl Daemon {
             Imports::open(data),
             remote,
         ));
-        tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));
         tokio::spawn(orphans::take_in(Remote(events.0.clone()), setup.config.clone()));
         let names = Names::open(spare::addresses(data), problems.clone());
-        let courier = Courier::new(Remote(events.0.clone()), setup.keys.clone(), names.clone());
+        let updates = Updates::spawn(&setup, Remote(events.0.clone()), names.clone(), problems.clone());
+        tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone(), updates.clone()));
+        let courier =
+            Courier::new(Remote(events.0.clone()), setup.keys.clone(), names.clone(), updates.clone());
         tokio::spawn(courier.clone().make_rounds());
         let worked = Worked::open(data);
         let copying = problems.concern("plan", "copy").into();
@@ -191,12 +194,12 @@ impl Daemon {
             uptime,
             plan_clock: PlanClock::default(),
             links: Links::new(events.0.clone(), names, courier, problems.clone()),
+            updates,
             worked,
             remnants,
             radio_remnants,
             logbook: Logbook::default(),
             problems,
-            apps: FxHashMap::default(),
             door,
             modems: BTreeMap::new(),
             attached: BTreeSet::new(),
@@ -208,6 +211,7 @@ impl Daemon {
         let (listen, setup) = (daemon.listen(), &daemon.setup);
         tracing::info!(node = setup.name(), serial = setup.plan.serial, %listen.links, %listen.apps, %listen.status, "started");
         daemon.worked.add_addresses(&mut daemon.setup);
+        daemon.updates.take_up(&daemon.setup);
         daemon.worked.channels().into_iter().for_each(|channels| daemon.node.restore_channels(channels));
         daemon.handle_input(daemon.setup.signed_plan(true));
         daemon.setup.offered_plan().into_iter().for_each(|plan| daemon.handle_input(plan));
@@ -240,6 +244,16 @@ impl Daemon {
         Remote(self.events.0.clone())
     }
 
+    /// `end` is polled only when it is woken itself, and not with each of the node's turns.
+    pub async fn run_until<T>(self, end: impl Future<Output = T>) -> T {
+        let mut end = FuturesUnordered::from_iter([end]);
+        tokio::select! {
+            biased;
+            Some(outcome) = end.next() => outcome,
+            never = self.run() => match never {},
+        }
+    }
+
     /// It may be dropped at any moment, as nothing is acknowledged before it is on disk.
     pub async fn run(mut self) -> Infallible {
         loop {
@@ -248,13 +262,19 @@ impl Daemon {
             // Inputs get as long as the drive took. Otherwise a slow node would work out its routes afresh for each
             // piece of news, while its peers' heartbeats lay unread.
             let batch_time = BATCH_TIME.max(self.uptime.now() - began);
-            // Lets the sockets' tasks write, and read more.
-            tokio::task::yield_now().await;
+            let deadline = self.node.deadline();
+            // Lets the sockets' tasks write, and read more. Waiting does that too, and with one system call fewer.
+            if deadline.is_some_and(|due| due <= self.uptime.now())
+                || !(self.prompt.1.is_empty() && self.events.1.is_empty() && self.door.inbox.is_idle())
+            {
+                tokio::task::yield_now().await;
+            }
             tokio::select! {
                 biased;
                 Some(input) = self.prompt.1.recv() => self.handle_input(input),
                 Some(event) = self.events.1.recv() => self.handle_event(event),
-                () = self.uptime.sleep_until(self.node.deadline()) => {}
+                () = self.door.inbox.stirred() => {}
+                () = self.uptime.sleep_until(deadline) => {}
             }
             let batch_ends = self.uptime.now() + batch_time;
             while let Ok(input) = self.prompt.1.try_recv() {
@@ -265,6 +285,17 @@ impl Daemon {
                 if self.uptime.now() >= batch_ends {
                     break;
                 }
+            }
+            self.hear_apps(batch_time);
+        }
+    }
+
+    fn hear_apps(&mut self, batch_time: Duration) {
+        let batch_ends = self.uptime.now() + batch_time;
+        while let Some((connection, said)) = self.door.inbox.pop() {
+            self.handle_input(Input::App(connection, said.packet));
+            if self.uptime.now() >= batch_ends {
+                break;
             }
         }
     }
@@ -278,11 +309,6 @@ impl Daemon {
                 self.logbook.stir(self.uptime.now());
                 self.handle_input(Input::Stream(harbor_stream::Input::Opened { connection, dialled: link }));
             }
-            Event::AppOpened { connection, writer } => drop(self.apps.insert(connection, writer)),
-            Event::LongPacket { connection, packet, turn } => {
-                self.handle_input(Input::App(connection, packet));
-                drop(turn);
-            }
             Event::File(input, reply) => {
                 self.file_reply = Some(reply);
                 self.handle_input(Input::File(input));
@@ -292,6 +318,9 @@ impl Daemon {
             }
             Event::OrphanRecords(records, reply) => {
                 _ = reply.send(self.node.take_orphan_records(self.uptime.now(), &records))
+            }
+            Event::Bells((topics, reply)) => {
+                _ = reply.send(self.node.waiting_for_bells(self.uptime.now(), &topics))
             }
             Event::Durable(reply) => drop(reply.send(self.node.durable())),
             Event::Report(reply) => {
@@ -326,7 +355,6 @@ impl Daemon {
                 self.close_link(*connection);
                 self.logbook.stir(self.uptime.now());
             }
-            Input::AppClosed(connection) => drop(self.apps.remove(connection)),
             Input::Modem(channel, ModemEvent::Attached) => drop(self.attached.insert(*channel)),
             Input::Modem(channel, ModemEvent::Detached) => drop(self.attached.remove(channel)),
             _ => {}
@@ -354,6 +382,11 @@ impl Daemon {
         }
         if let Some(records) = self.node.poll_alerts(now) {
             self.second_alerts.replace(records);
+            let alerts = crate::phones::public(self.node.public_alerts(now));
+            self.door.place.send_modify(|place| place.alerts = alerts);
+        }
+        if let Some(notices) = self.node.poll_notices().and_then(|it| serde_json::to_vec(&it).ok()) {
+            self.door.place.send_modify(|place| place.notices = notices.into());
         }
         while let Some(letter) = self.node.poll_second_folder() {
             self.second.send(letter);
@@ -369,8 +402,7 @@ impl Daemon {
                         let address = addresses[0].clone();
                         addresses.rotate_left(1);
                         let spec = &self.setup.plan.region.links[link.index()];
-                        let is_due =
-                            spec.window.is_none_or(|window| is_open(window, self.setup.config.clock));
+                        let is_due = !self.setup.plan.region.node(spec.b).revoked && self.is_link_due(spec);
                         self.links.dial(link, spec, address, is_due);
                     }
                 }
@@ -384,7 +416,7 @@ impl Daemon {
                     }
                 }
                 Output::App(connection, mut packet) => {
-                    if let Some(writer) = self.apps.get(&connection) {
+                    if let Some(writer) = self.door.inbox.writer(connection) {
                         self.door.turns.hand_over(&mut packet.body);
                         let _ = writer.send(packet);
                     }
@@ -393,6 +425,7 @@ impl Daemon {
                 Output::Plan(adoption) => self.adopt(adoption),
             }
         }
+        self.node.disk_mut().flush();
         for (link, address) in self.links.take_proven(|link| self.node.is_link_up(link)) {
             self.worked.note_address(&self.setup, link, address);
         }
@@ -404,11 +437,16 @@ impl Daemon {
         self.links.close(connection, |link| self.node.is_link_up(link) || self.node.has_other_version(link));
     }
 
+    fn is_link_due(&self, link: &harbor_region::Link) -> bool {
+        let is_open = |window| is_open(window, self.setup.config.clock);
+        self.setup.plan.region.is_steady(link) || link.window.is_some_and(is_open)
+    }
+
     fn note_sessions(&mut self, links: &[LinkStatus]) {
-        let (Setup { plan, dial, .. }, clock) = (&self.setup, self.setup.config.clock);
+        let Setup { plan, dial, .. } = &self.setup;
         for &link in dial.keys().filter(|&&link| self.node.is_link_up(link)) {
             let spec = &plan.region.links[link.index()];
-            let is_due = spec.window.is_none_or(|window| is_open(window, clock));
+            let is_due = self.is_link_due(spec);
             let unheard = links
                 .iter()
                 .find(|it| it.name == spec.name && is_due && it.unheard && it.peer_version.is_none());
@@ -417,10 +455,8 @@ impl Daemon {
     }
 
     fn sync(&mut self) {
-        let (job, inputs) = (self.node.disk_mut().begin_sync(), self.prompt.0.clone());
-        let (least, began) = (self.least_sync_time, std::time::Instant::now());
-        tokio::task::spawn_blocking(move || {
-            let ok = job();
+        let (inputs, least, began) = (self.prompt.0.clone(), self.least_sync_time, std::time::Instant::now());
+        self.node.disk_mut().sync(move |ok| {
             std::thread::sleep(least.saturating_sub(began.elapsed()));
             let _ = inputs.blocking_send(Input::Synced { ok });
         });
@@ -445,9 +481,10 @@ impl Daemon {
         }
         let old = std::mem::replace(&mut self.setup, setup);
         self.worked.add_addresses(&mut self.setup);
+        self.updates.take_up(&self.setup);
         self.gaps = self.setup.report_on(&self.problems, &self.copying);
         self.links.forget_problems();
-        self.door.place.send_replace(crate::phones::place(&self.setup));
+        self.door.place.send_modify(|place| crate::phones::renew(place, &self.setup));
         self.door.plan_serial.store(self.setup.plan.serial, Ordering::Relaxed);
         let is_new_plan = !Arc::ptr_eq(&old.plan, &self.setup.plan);
         if is_new_plan || old.modems != self.setup.modems {
@@ -491,6 +528,7 @@ impl Daemon {
     }
 
     fn report(&mut self, now: Instant) -> Report {
+        let waiting_replies = self.node.waiting_replies(now);
         let stuck_emergency = self.node.stuck_emergency(now);
         let node = self.node.status(now);
         self.second.review(node.mirror.is_some());
@@ -507,10 +545,12 @@ impl Daemon {
             plan_serial: self.setup.plan.serial,
             uptime_s: now.as_secs_f64(),
             listen: self.listen(),
-            app_connections: self.apps.len() as u64,
+            app_connections: self.door.inbox.connections() as u64,
             modems: self.modems.keys().map(modem).collect(),
             problems: self.problems.list(),
             stuck_emergency,
+            waiting_replies,
+            update: self.updates.notes().borrow().update,
             node,
         }
     }

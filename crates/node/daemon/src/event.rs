@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use harbor_bundle::Bundle;
-use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_region::LinkId;
-use harbor_stack::{AppConnection, Input};
+use harbor_stack::Input;
 use harbor_status::overview::Overview;
 use harbor_store::Mark;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::Report;
 use crate::setup::Setup;
@@ -28,20 +27,11 @@ pub(crate) enum Event {
         /// The link, and the address that answered.
         dialled: Option<(LinkId, String)>,
     },
-    AppOpened {
-        connection: AppConnection,
-        writer: mpsc::UnboundedSender<Packet<ToApp>>,
-    },
-    /// `turn` lets the next long packet be read, once the node has dealt with this one.
-    LongPacket {
-        connection: AppConnection,
-        packet: Packet<ToNode>,
-        turn: OwnedSemaphorePermit,
-    },
     File(harbor_file::Request, oneshot::Sender<harbor_file::Output>),
     Orphans(Vec<Bundle>, oneshot::Sender<(Vec<bool>, Mark)>),
     OrphanRecords(Vec<Vec<u8>>, oneshot::Sender<Mark>),
     Durable(oneshot::Sender<Option<Mark>>),
+    Bells(harbor_phone_access::Look),
     Report(oneshot::Sender<Report>),
     Overview(oneshot::Sender<Overview>),
     Setup(oneshot::Sender<Setup>),

@@ -11,9 +11,12 @@
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
 //! | `stick`, `imports`, `local` | The local socket for `harbor export` and `harbor import` |
 //! | `problems`, `metrics`, `http`, `logbook` | What the operator sees of this node |
-//! | `rounds` | Looks over the node and its machine, for its health |
+//! | `rounds`, `battery` | Look over the node and its machine, for its health |
+//! | `updates` | Takes signed releases from neighbours, and asks the launcher to try them |
 
 mod apps;
+mod arrivals;
+mod battery;
 mod clock;
 mod data;
 mod descriptors;
@@ -21,6 +24,7 @@ mod driver;
 mod event;
 mod http;
 mod imports;
+mod inbox;
 mod links;
 mod listener;
 mod local;
@@ -35,8 +39,11 @@ mod rounds;
 mod setup;
 mod stick;
 mod turns;
+mod updates;
 
 pub use driver::{Daemon, Remote, runtime};
 pub use harbor_config::{self as config, Config};
 pub use harbor_status::{Report, fetch_report};
+pub use links::{fetch_plan, offer_plan};
 pub use stick::FilePort;
+pub use updates::{faculties, keep_to_old_formats, own_mark};

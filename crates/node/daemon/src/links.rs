@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::courier::{Courier, ask_neighbours};
+pub use self::courier::{fetch_plan, offer_plan};
 use crate::event::{self, Event, Events};
 use crate::names::Names;
 use crate::problems::{Concern, Problems};

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use crate::problems::Problems;
 
 /// A whole shelter's apps come back at once after a restart.
-const BACKLOG: i32 = 4096;
+const BACKLOG: i32 = 8192;
 pub(crate) const REBIND_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Listener {

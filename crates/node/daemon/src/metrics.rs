@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use prometheus::{GaugeVec, IntCounterVec, IntGauge, Opts, Registry, Result, TextEncoder};
+use prometheus::{Gauge, GaugeVec, IntCounterVec, IntGauge, Opts, Registry, Result, TextEncoder};
 
 use crate::Report;
 
@@ -12,6 +12,16 @@ pub(crate) fn render(report: &Report) -> Result<String> {
     for (name, help, value) in [
         ("uptime_seconds", "Time since the node started", report.uptime_s as u64),
         ("plan_serial", "The serial of the signed plan in use", report.plan_serial),
+        (
+            "release_number",
+            "The newest signed release that the node knows of, or 0",
+            report.update.number.into(),
+        ),
+        (
+            "release_running",
+            "1 if it runs that release, and the trial is over",
+            (report.update.stage == harbor_health::Stage::Running).into(),
+        ),
         ("problems", "Things that are wrong now", report.problems.len() as u64),
         (
             "stuck_emergencies",
@@ -29,6 +39,7 @@ pub(crate) fn render(report: &Report) -> Result<String> {
             node.in_mailboxes,
         ),
         ("repair_bundles", "Bundles that have left and are kept until a receipt", node.kept_for_repair),
+        ("riding_bundles", "Copies that the node carries as a truck", node.riding.iter().sum()),
         ("has_mirror", "1 if IP reaches a node that can keep copies", node.mirror.is_some().into()),
         ("mirrored_bytes", "Bytes of the copies that are kept for other nodes", node.mirrored_bytes),
         ("store_bundles", "Bundles in the store", store.bundles),
@@ -41,6 +52,24 @@ pub(crate) fn render(report: &Report) -> Result<String> {
         let gauge = IntGauge::new(name, help)?;
         gauge.set(value as i64);
         page.0.register(Box::new(gauge))?;
+    }
+
+    if let Some(battery) = node.battery {
+        let seconds_left = battery.minutes_left.map(|minutes| 60.0 * f64::from(minutes));
+        for (name, help, value) in [
+            (
+                "battery_charge_ratio",
+                "The share of the battery that is left",
+                Some(f64::from(battery.percent) / 100.0),
+            ),
+            ("battery_draining", "1 if the battery is being used up", Some(battery.is_draining.into())),
+            ("battery_left_seconds", "Time until the battery is flat, if it goes on draining", seconds_left),
+        ] {
+            let Some(value) = value else { continue };
+            let gauge = Gauge::new(name, help)?;
+            gauge.set(value);
+            page.0.register(Box::new(gauge))?;
+        }
     }
 
     let waiting = report.waiting().map(|(lane, count)| (lane, count as f64));

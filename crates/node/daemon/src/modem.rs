@@ -92,7 +92,6 @@ async fn pass_on(
                 "its record of airtime was lost, so for one duty window it sends little but emergencies",
             ),
             Notice::InDoubt(false) => allowance.clear(),
-            Notice::Reception(_) => {}
         }
     }
     // The concerns stand for as long as the handle does.

@@ -1,24 +1,27 @@
 //! Looks over the node and its machine every few seconds, for what no event announces.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use harbor_health::{Battery, Trouble};
+use harbor_health::Trouble;
+use harbor_modem::ReceiverFault;
 use harbor_stack::{Input, LINK_VERSION, Machine, Status};
-use harbor_status::Stuck;
+use harbor_status::{Problem, Stuck};
 
 use crate::Remote;
+use crate::battery::Watcher;
 use crate::event::Event;
 use crate::problems::{Concern, Problems};
+use crate::updates::Updates;
 
 const ROUND_EVERY: Duration = Duration::from_secs(5);
-const POWER_SUPPLIES: &str = "/sys/class/power_supply";
 
-pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> Option<()> {
+pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf, updates: Updates) -> Option<()> {
     let (mut found, mut told) = (BTreeMap::new(), None);
     let rollout = problems.concern("plan", "rollout");
+    let mut notes = updates.notes();
+    let mut watcher = Watcher::new(&problems);
     loop {
         let report = remote.report().await.ok()?;
         if let Some(bytes) = report.node.drops.get("store_damaged_bytes").filter(|_| told.is_none()) {
@@ -46,15 +49,23 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
             causes => rollout.raise(causes),
         }
 
-        let troubles = problems
-            .list()
-            .iter()
-            .fold(0, |bits, problem| bits | trouble(&problem.part).map_or(0, Trouble::bit));
-        let data = data.clone();
-        let read = move || (disk_percent(&data).unwrap_or(0), battery(POWER_SUPPLIES.as_ref()));
-        let (disk_percent, battery) = tokio::task::spawn_blocking(read).await.ok()?;
-        let machine =
-            Machine { troubles, disk_percent, battery, hindrance: stuck.map_or(0, |it| it.hindrance as u8) };
+        let troubles =
+            problems.list().iter().fold(0, |bits, problem| bits | trouble(problem).map_or(0, Trouble::bit));
+        let (data, (plan, node)) = (data.clone(), updates.seat());
+        let is_handing_over = report.node.is_handing_over;
+        let read =
+            move || (disk_percent(&data).unwrap_or(0), watcher.read(&plan, node, is_handing_over), watcher);
+        let (disk_percent, (battery, reserve), back) = tokio::task::spawn_blocking(read).await.ok()?;
+        watcher = back;
+        let machine = Machine {
+            replies: report.waiting_replies,
+            notes: *notes.borrow_and_update(),
+            troubles,
+            disk_percent,
+            battery,
+            reserve,
+            hindrance: stuck.map_or(0, |it| it.hindrance as u8),
+        };
         // The node makes a new report whenever it is told of the machine, so a cut link or a waiting emergency
         // is told at once too.
         let state =
@@ -62,8 +73,11 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
         if told.replace(state.clone()) != Some(state) {
             remote.0.send(Event::Input(Input::Machine(machine))).await.ok()?;
         }
-        remote.0.send(Event::Input(Input::CheckHearing)).await.ok()?;
-        tokio::time::sleep(ROUND_EVERY).await;
+        // Nodes take turns at a release by their reports.
+        tokio::select! {
+            () = tokio::time::sleep(ROUND_EVERY) => {}
+            Ok(()) = notes.changed() => {}
+        }
     }
 }
 
@@ -109,11 +123,12 @@ fn strangers(status: &Status) -> impl Iterator<Item = (Subject, String)> {
     by_radio.chain(by_link).map(problem)
 }
 
-fn trouble(part: &str) -> Option<Trouble> {
-    Some(match part {
-        // A report has a field of its own for that.
-        "emergency" => return None,
+fn trouble(problem: &Problem) -> Option<Trouble> {
+    Some(match &*problem.part {
+        // A report has fields of their own for these.
+        "emergency" | "battery" | "release" => return None,
         "store" | "store_files" => Trouble::Store,
+        "modem" if problem.cause == ReceiverFault::Deaf.to_string() => Trouble::Silence,
         "modem" | "duty" | "allowance" => Trouble::Modem,
         "link" | "name" => Trouble::Link,
         "listener" => Trouble::Listener,
@@ -129,17 +144,6 @@ fn disk_percent(folder: &Path) -> Option<u8> {
     let disk = rustix::fs::statvfs(folder).ok()?;
     let used = disk.f_blocks.saturating_sub(disk.f_bfree);
     (100 * used).checked_div(used + disk.f_bavail).map(|percent| percent as u8)
-}
-
-/// The emptiest that powers the machine, as Linux's power supply class reports it.
-fn battery(supplies: &Path) -> Option<Battery> {
-    let read = |supply: fs::DirEntry| {
-        let word = |name| fs::read_to_string(supply.path().join(name)).unwrap_or_default().trim().to_owned();
-        let is_ours = ["Battery", "UPS"].contains(&&*word("type")) && word("scope") != "Device";
-        let percent = word("capacity").parse().ok().filter(|_| is_ours)?;
-        Some(Battery { percent, is_draining: word("status") == "Discharging" })
-    };
-    fs::read_dir(supplies).ok()?.flatten().filter_map(read).min_by_key(|battery| battery.percent)
 }
 
 #[cfg(test)]
@@ -163,20 +167,18 @@ mod tests {
     }
 
     #[test]
-    fn the_battery_is_the_machines_and_not_a_mouses() -> std::io::Result<()> {
-        let supplies = tempfile::tempdir()?;
-        assert_eq!(battery(supplies.path()), None);
-        for (supply, files) in [
-            ("AC", "type=Mains"),
-            ("mouse", "type=Battery scope=Device capacity=5"),
-            ("BAT0", "type=Battery capacity=62 status=Discharging"),
-        ] {
-            fs::create_dir(supplies.path().join(supply))?;
-            for (name, word) in files.split(' ').filter_map(|file| file.split_once('=')) {
-                fs::write(supplies.path().join(supply).join(name), format!("{word}\n"))?;
-            }
-        }
-        assert_eq!(battery(supplies.path()), Some(Battery { percent: 62, is_draining: true }));
-        Ok(())
+    fn a_modem_that_hears_nobody_is_not_called_broken() {
+        let of = |fault: ReceiverFault| {
+            trouble(&Problem {
+                part: "modem".into(),
+                name: "bay".into(),
+                cause: fault.to_string(),
+                for_s: 0.0,
+            })
+        };
+        assert_eq!(
+            [ReceiverFault::Deaf, ReceiverFault::NeverClear].map(of),
+            [Trouble::Silence, Trouble::Modem].map(Some)
+        );
     }
 }

@@ -211,6 +211,10 @@ impl Setup {
         [(link.a, link.b), (link.b, link.a)].into_iter().find(|ends| ends.0 == self.id).map(|ends| ends.1)
     }
 
+    pub fn config_file(&self) -> &Path {
+        &self.files.path
+    }
+
     pub fn name(&self) -> &str {
         &self.plan.region.node(self.id).name
     }

@@ -286,7 +286,8 @@ mod tests {
     async fn an_upload_lasts_as_long_as_it_makes_progress() {
         let (turns, (mut app, mut node)) = (Turns::new(), link());
         let (envelope, age) = (file(8_000_000), Duration::ZERO);
-        let submit = Submit { request: None, envelope, age, again: false, seen_at: None, train: None };
+        let submit =
+            Submit { request: None, envelope, age, again: false, seen_at: None, train: None, reader: None };
         app.send(&ToNode::Submit(submit).into());
         while node.poll_event() != Some(Event::WantsTurn) {
             exchange(&mut app, &mut node);
@@ -325,7 +326,15 @@ mod tests {
     impl<'a> Upload<'a> {
         fn new(turns: &'a Turns, bytes: usize) -> Self {
             let ((mut app, node), envelope, age) = (link(), file(bytes), Duration::ZERO);
-            let submit = Submit { request: None, envelope, age, again: false, seen_at: None, train: None };
+            let submit = Submit {
+                request: None,
+                envelope,
+                age,
+                again: false,
+                seen_at: None,
+                train: None,
+                reader: None,
+            };
             app.send(&ToNode::Submit(submit).into());
             Self { app, node, taker: Taker::new(turns), has_come: false }
         }
@@ -364,7 +373,13 @@ mod tests {
     #[test]
     fn a_file_counts_before_its_connection_has_taken_it_up() {
         let (turns, envelope) = (Turns::new(), file(100_000));
-        let mut packet = ToApp::Deliver(Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false });
+        let mut packet = ToApp::Deliver(Delivery {
+            number: 0,
+            envelope,
+            age: Duration::ZERO,
+            counting: harbor_bundle::Counting::Broken,
+            urgent: false,
+        });
         turns.hand_over(&mut packet);
         assert_eq!(turns.unsent_bytes(), 100_000);
         drop(packet);
@@ -374,7 +389,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_few_download_at_once_and_each_has_a_turn() {
         let turns = Turns::new();
-        let delivery = Delivery { number: 0, envelope: file(100_000), age: Duration::ZERO, urgent: false };
+        let delivery = Delivery {
+            number: 0,
+            envelope: file(100_000),
+            age: Duration::ZERO,
+            counting: harbor_bundle::Counting::Broken,
+            urgent: false,
+        };
         let mut crowd = Vec::from_iter((0..2 * DOWNLOADS).map(|_| (Taker::new(&turns), link().1)));
         crowd
             .iter_mut()

@@ -17,11 +17,14 @@ use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::air::{self, Air};
+use crate::ration::{self, Ration};
 use crate::record::{Record, brief};
 use crate::wire::{self, Cipher, Item};
 
 /// How often a node makes a record.
 const RECORD_EVERY: Duration = Duration::from_secs(60);
+/// A trial's restart begins new serials, so far nodes may take its records for older ones. Others wait for those, so it soon makes another.
+const REPEAT_AFTER: Duration = Duration::from_secs(13);
 /// However large the region, a link carries at most so many in that time that are no news.
 const ROUTINE_RECORDS: usize = 1024;
 /// Whoever has missed this many turns is overdue.
@@ -31,6 +34,9 @@ const LEAST_AIR_PATIENCE: Duration = Duration::from_secs(420);
 /// What follows a message on a link within this time goes as one batch. A planned window has little room, so there
 /// it is `RECORD_EVERY`.
 const LINK_PACE: Duration = Duration::from_secs(1);
+/// See [`Entry::yields_to`].
+const CLOSE_MS: u64 = 50_000;
+const CLOSE_SERIALS: u8 = 16;
 /// How often a node looks whether it has something for the air.
 const AIR_TICK: Duration = Duration::from_secs(20);
 
@@ -74,6 +80,7 @@ pub(crate) struct Entry {
     pub edition: u8,
     serial: u8,
     by_radio: bool,
+    is_rationed: bool,
     /// It came over the air from a node that wants it passed on there.
     is_wanted_afar: bool,
     record: Bytes,
@@ -86,6 +93,7 @@ struct Link {
     /// Whose records it has yet to be given.
     owed: BTreeSet<NodeId>,
     next_batch: Instant,
+    ration: Option<Ration>,
 }
 
 pub struct Board {
@@ -99,6 +107,8 @@ pub struct Board {
     next_record: Option<Instant>,
     /// How many of its own records in a row were no news, and were not given to links.
     skipped: u32,
+    /// Once for each record, so that two machines with one key can't keep each other at it.
+    may_outbid: bool,
     /// Those that are up.
     links: BTreeMap<PortId, Link>,
     airs: Vec<Air>,
@@ -117,6 +127,15 @@ impl Entry {
         Duration::from_millis((millis(now) - self.made_ms).try_into().unwrap_or(0))
     }
 
+    /// Each hop rounds an age up, so of two records that were made close together only the serials tell which is the later.
+    fn yields_to(&self, serial: u8, made_ms: i64) -> bool {
+        let [ahead, behind] = [serial.wrapping_sub(self.serial), self.serial.wrapping_sub(serial)]
+            .map(|it| it & wire::SERIAL_MASK);
+        let is_close =
+            made_ms.abs_diff(self.made_ms) < CLOSE_MS && (1..=CLOSE_SERIALS).contains(&ahead.min(behind));
+        if is_close { ahead < behind } else { made_ms > self.made_ms }
+    }
+
     fn is_old(&self, now: Instant) -> bool {
         self.age(now) > self.overdue_after
     }
@@ -125,6 +144,7 @@ impl Entry {
         Item {
             node,
             serial: self.serial,
+            is_rationed: self.is_rationed,
             edition: self.edition,
             flag,
             age: self.age(now),
@@ -147,6 +167,7 @@ impl Board {
             own,
             next_record,
             skipped: 0,
+            may_outbid: false,
             links,
             airs,
             next_tick: now,
@@ -177,12 +198,9 @@ impl Board {
             let ports = self.graph.ports_of(self.me).iter().filter(|&&port| self.graph.is_metered(port));
             self.airs = ports.map(|&port| Air::new(now, &self.graph, port, self.rng.random())).collect();
         }
-        let old = self.own.replace(record);
+        let (old, update) = (self.own.replace(record), record.notes.update);
         let is_news = old.is_some_and(|old| old.gist() != record.gist());
-        let is_routine = !is_news
-            && old.is_some_and(|old| {
-                (old.links_down, old.emergencies) == (record.links_down, record.emergencies)
-            });
+        let is_routine = old.is_some_and(|old| record.is_routine_after(&old));
         let (serial, edition) = match self.entries.get(&self.me) {
             Some(old) => (old.serial.wrapping_add(1), (old.edition + u8::from(is_news)) % 4),
             None => (self.rng.random(), 0),
@@ -191,7 +209,8 @@ impl Board {
         let entry = Entry {
             made_ms: millis(now),
             edition,
-            serial,
+            serial: serial & wire::SERIAL_MASK,
+            is_rationed: false,
             by_radio: false,
             is_wanted_afar: false,
             record,
@@ -204,10 +223,12 @@ impl Board {
                 Entry { overdue_after: overdue_after(&self.graph, self.me, &entry), ..entry },
             );
         } else {
-            self.keep(self.me, entry, None);
+            self.keep(now, self.me, entry, None);
             self.skipped = 0;
         }
-        self.next_record = Some(now + RECORD_EVERY);
+        let is_updating = old.unwrap_or_default().notes.update != update;
+        self.next_record = Some(now + if is_updating { REPEAT_AFTER } else { RECORD_EVERY });
+        self.may_outbid = true;
     }
 
     pub fn heard(&self, now: Instant) -> Vec<Heard> {
@@ -248,13 +269,15 @@ impl Board {
         let owed = self.links.iter().filter(|(port, link)| !link.owed.is_empty() && !self.due.contains(port));
         let batch = owed.map(|(_, link)| link.next_batch).min();
         let tick = (!self.airs.is_empty()).then_some(self.next_tick);
-        [self.next_record, batch, tick].into_iter().flatten().min()
+        let rationed = self.links.values().filter_map(|link| link.ration.as_ref()?.deadline()).min();
+        [self.next_record, batch, rationed, tick].into_iter().flatten().min()
     }
 
     /// Call it before the carriers are driven.
     pub fn drive(&mut self, now: Instant) {
         let before = self.due.len();
         for (&port, link) in &mut self.links {
+            link.ration.iter_mut().for_each(|ration| ration.release(now, &self.graph, &mut link.owed));
             if !link.owed.is_empty() && link.next_batch <= now && self.due.insert(port) {
                 link.next_batch = now + if is_window(&self.graph, port) { RECORD_EVERY } else { LINK_PACE };
             }
@@ -286,7 +309,11 @@ impl Board {
             _ if self.graph.is_metered(port) => {}
             ContactState::Up | ContactState::Suspect | ContactState::Foreign => {
                 let owed = || self.entries.keys().copied().collect();
-                self.links.entry(port).or_insert_with(|| Link { owed: owed(), ..Link::default() });
+                self.links.entry(port).or_insert_with(|| Link {
+                    owed: owed(),
+                    ration: Ration::of(&self.graph, port),
+                    ..Link::default()
+                });
             }
             ContactState::Down | ContactState::Unheard => {
                 self.links.remove(&port);
@@ -308,16 +335,20 @@ impl Board {
         if let Some(air) = air.filter(|_| items.iter().any(|item| item.node != from)) {
             self.airs[air].count_relay(now, message.len(), false, self.rng.random());
         }
-        for Item { node, serial, edition, flag, age, record } in items {
+        for Item { node, serial, is_rationed, edition, flag, age, record } in items {
+            let made_ms = millis(now) - age.as_millis() as i64;
+            if node == self.me {
+                self.outbid(now, serial, made_ms);
+            }
             if node == self.me || node.index() >= self.graph.plan().region.nodes.len() {
                 continue;
             }
-            let made_ms = millis(now) - age.as_millis() as i64;
             let entry = Entry {
                 made_ms,
                 edition,
                 serial,
                 by_radio: is_air || flag,
+                is_rationed,
                 is_wanted_afar: is_air && flag,
                 record,
                 overdue_after: Duration::ZERO,
@@ -331,8 +362,12 @@ impl Board {
                     held.is_wanted_afar |= entry.is_wanted_afar;
                     held.clone()
                 }
-                Some(held) if held.made_ms >= made_ms => entry,
-                _ => self.keep(node, entry, Some(port)),
+                Some(held) if !held.yields_to(serial, made_ms) => entry,
+                Some(held) => {
+                    let made_ms = made_ms.max(held.made_ms);
+                    self.keep(now, node, Entry { made_ms, ..entry }, Some(port))
+                }
+                None => self.keep(now, node, entry, Some(port)),
             };
             if let Some(air) = air.filter(|_| flag) {
                 self.airs[air].count_told(node, &heard, was_unwanted);
@@ -357,20 +392,47 @@ impl Board {
         (!items.is_empty()).then(|| self.cipher.seal(self.me, self.rng.random(), &items))
     }
 
-    fn keep(&mut self, node: NodeId, mut entry: Entry, came_by: Option<PortId>) -> Entry {
+    /// A neighbour holds a record of this node's, which may be from before a restart, and would keep the new ones out.
+    fn outbid(&mut self, now: Instant, serial: u8, made_ms: i64) {
+        let is_beaten =
+            |own: &&Entry| self.may_outbid && own.serial != serial && own.yields_to(serial, made_ms);
+        if let Some(own) = self.entries.get(&self.me).filter(is_beaten) {
+            let entry = Entry { serial: serial.wrapping_add(1) & wire::SERIAL_MASK, ..own.clone() };
+            self.keep(now, self.me, entry, None);
+            self.may_outbid = false;
+        }
+    }
+
+    fn keep(&mut self, now: Instant, node: NodeId, mut entry: Entry, came_by: Option<PortId>) -> Entry {
         entry.overdue_after = overdue_after(&self.graph, node, &entry);
-        for (&port, Link { owed, .. }) in &mut self.links {
-            _ = if Some(port) == came_by { owed.remove(&node) } else { owed.insert(node) };
+        let change = LazyCell::new(|| {
+            Record::decode(&self.entries.get(&node)?.record).zip(Record::decode(&entry.record))
+        });
+        for (&port, Link { owed, ration, .. }) in &mut self.links {
+            if let Some(ration) = ration {
+                if change.is_some_and(|(old, new)| old.links_down != new.links_down) {
+                    ration.hurry(now, records_a_turn(&self.graph) * RECORD_EVERY);
+                }
+                ration.deferred.remove(&node);
+            }
+            _ = match ration {
+                _ if Some(port) == came_by => owed.remove(&node),
+                Some(ration) if change.is_some_and(|(old, new)| new.is_routine_after(&old)) => {
+                    ration.deferred.insert(node)
+                }
+                _ => owed.insert(node),
+            };
         }
         self.entries.insert(node, entry.clone());
         entry
     }
 
     fn items_for_link(&mut self, now: Instant, port: PortId, mut room: usize) -> Vec<Item> {
-        let (mut items, owed) = (Vec::new(), &mut self.links.entry(port).or_default().owed);
+        let (mut items, Link { owed, ration, .. }) = (Vec::new(), self.links.entry(port).or_default());
         while let Some(&node) = owed.first() {
             let entry = &self.entries[&node];
             let mut item = entry.item(now, node, entry.by_radio);
+            item.is_rationed |= ration.is_some();
             if !is_window(&self.graph, port) {
                 item.record = entry.record.clone();
             }
@@ -468,5 +530,7 @@ fn records_a_turn(graph: &Graph) -> u32 {
 fn overdue_after(graph: &Graph, node: NodeId, entry: &Entry) -> Duration {
     let ports = graph.ports_of(node).iter().filter(|&&port| entry.by_radio && graph.is_metered(port));
     let by_air = ports.map(|&port| (PATIENCE_TURNS * air::period(graph, port)).max(LEAST_AIR_PATIENCE));
-    by_air.max().unwrap_or(PATIENCE_TURNS * records_a_turn(graph) * RECORD_EVERY)
+    // Its way may cross two such links: up from one valley, and down into another.
+    let rationing = if entry.is_rationed { 2 * ration::period(graph) } else { Duration::ZERO };
+    by_air.max().unwrap_or(PATIENCE_TURNS * records_a_turn(graph) * RECORD_EVERY) + rationing
 }

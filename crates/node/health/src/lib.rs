@@ -13,9 +13,12 @@
 
 mod air;
 mod board;
+mod notes;
+mod ration;
 mod record;
 mod rider;
 mod wire;
 
 pub use board::{Board, HealthStatus, Heard};
+pub use notes::{Named, Notes, Rounded, Stage, Update};
 pub use record::{Battery, Record, Trouble};

@@ -1,12 +1,14 @@
 //! Records as messages: [`TOPIC`], which is also the version, a nonce, and then items, enciphered.
 //!
-//! The carrier has authenticated a message, so the cipher only has to hide it. An item is its node (2 bytes), serial,
-//! flags with the record's length, age (2 bytes) and record.
+//! The carrier has authenticated a message, so the cipher only has to hide it. An item is its node (2 bytes), serial
+//! with one flag, more flags with the record's length, age (2 bytes) and record.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_region::NodeId;
+
+use crate::record::FIXED_BYTES;
 
 /// The router's messages start with other bytes.
 pub const TOPIC: u8 = 0x48;
@@ -16,7 +18,9 @@ pub const HEADER_BYTES: usize = 1 + NONCE_BYTES;
 const ITEM_HEADER_BYTES: usize = 6;
 /// Two bytes of these are three days.
 const AGE_UNIT_S: u64 = 4;
+/// No record is shorter than [`FIXED_BYTES`], so a lower number stands for 32 more.
 const LENGTH_MASK: u8 = 0x1F;
+pub const SERIAL_MASK: u8 = 0x7F;
 const FLAG: u8 = 0x20;
 const EDITION_SHIFT: u8 = 6;
 
@@ -25,6 +29,8 @@ pub struct Item {
     pub node: NodeId,
     /// Differs from one of the node's records to the next.
     pub serial: u8,
+    /// It has crossed a link that is paid for by the byte, so the next may be long in coming.
+    pub is_rationed: bool,
     /// Its low two bits move when a record is news.
     pub edition: u8,
     /// On the air: radio nodes should pass it on. On a link: it has come over the air.
@@ -52,10 +58,12 @@ impl Cipher {
             // Rounded up, so that a record never seems to grow younger on its way.
             let age = u16::try_from(item.age.as_millis().div_ceil(1000 * u128::from(AGE_UNIT_S)))
                 .unwrap_or(u16::MAX);
-            let flags =
-                item.edition << EDITION_SHIFT | if item.flag { FLAG } else { 0 } | item.record.len() as u8;
+            let flags = item.edition << EDITION_SHIFT
+                | if item.flag { FLAG } else { 0 }
+                | item.record.len() as u8 & LENGTH_MASK;
+            let serial = item.serial | if item.is_rationed { !SERIAL_MASK } else { 0 };
             body.extend(
-                [item.node.number().to_be_bytes(), [item.serial, flags], age.to_be_bytes()].as_flattened(),
+                [item.node.number().to_be_bytes(), [serial, flags], age.to_be_bytes()].as_flattened(),
             );
             body.extend(&item.record);
         }
@@ -70,11 +78,14 @@ impl Cipher {
         let mut rest = &body[..];
         while !rest.is_empty() {
             let (&[n0, n1, serial, flags, a0, a1], after) = rest.split_first_chunk()?;
+            let length = usize::from(flags & LENGTH_MASK);
             let record;
-            (record, rest) = after.split_at_checked((flags & LENGTH_MASK).into())?;
+            (record, rest) =
+                after.split_at_checked(if length < FIXED_BYTES { length + 32 } else { length })?;
             items.push(Item {
                 node: NodeId::numbered(u16::from_be_bytes([n0, n1])),
-                serial,
+                serial: serial & SERIAL_MASK,
+                is_rationed: serial > SERIAL_MASK,
                 edition: flags >> EDITION_SHIFT,
                 flag: flags & FLAG != 0,
                 age: Duration::from_secs(AGE_UNIT_S * u64::from(u16::from_be_bytes([a0, a1]))),
@@ -104,10 +115,11 @@ mod tests {
 
     #[test]
     fn a_message_hides_its_records_and_no_cut_of_it_panics() {
-        let record = Bytes::from_static(b"battery low");
+        let record = Bytes::from_static(b"battery low, and the longest that a record is");
         let item = Item {
             node: NodeId(700),
             serial: 9,
+            is_rationed: true,
             edition: 3,
             flag: true,
             age: Duration::from_secs(5),

@@ -71,6 +71,7 @@ fn messages_in_an_hour(waiting: Option<Lane>, spent: f64) -> usize {
         delay: Duration::from_secs(1),
         bytes_per_s: 300.0,
         framing: Duration::from_millis(70),
+        turns: harbor_carrier::Turns::PLAIN,
         largest_sealed_bytes: 1000,
         capacity: Capacity::Metered { duty: None },
     };

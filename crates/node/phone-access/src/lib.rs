@@ -3,11 +3,13 @@
 //! | module | job |
 //! | --- | --- |
 //! | `pages` | Over TCP: the walk-up page, the poster, the handout, and what a captive-portal window shows |
+//! | `bells` | Over TCP too: ntfy's subscription protocol, which rings a phone whose page is closed |
 //! | [`channels`] | Over UDP: WebRTC data channels, for pages from https, which may not open `ws://` |
 //! | `seats` | Which connection makes way when a gateway can take no more |
 //!
-//! The first two each run on a thread of their own, so that no download or handshake takes the node's time.
+//! Pages and channels each run on a thread of their own, so that no download or handshake takes the node's time.
 
+mod bells;
 pub mod channels;
 mod pages;
 mod seats;
@@ -15,7 +17,8 @@ mod socket;
 
 use std::io;
 
-pub use pages::{Pages, Place, handout, poster};
+pub use bells::{Look, Mail};
+pub use pages::{Pages, Place, PublicAlert, handout, poster};
 pub use seats::{Seat, Seats};
 pub use socket::bound_socket;
 

@@ -14,6 +14,7 @@ const FAIR_SEATS: usize = 12;
 pub struct Seats(Arc<Mutex<Room>>);
 
 struct Room {
+    count: usize,
     free: usize,
     arrivals: u64,
     /// By address, and then in order of arrival.
@@ -36,7 +37,7 @@ pub struct Seat {
 
 impl Seats {
     pub fn new(count: usize) -> Self {
-        Self(Arc::new(Mutex::new(Room { free: count, arrivals: 0, taken: HashMap::new() })))
+        Self(Arc::new(Mutex::new(Room { count, free: count, arrivals: 0, taken: HashMap::new() })))
     }
 
     /// `None` if nobody can be made to leave.
@@ -50,6 +51,11 @@ impl Seats {
         (room.free, room.arrivals) = (room.free - 1, arrival + 1);
         room.taken.entry(host).or_default().insert(arrival, occupant.clone());
         Some(Seat { seats: self.clone(), host, arrival, occupant })
+    }
+
+    pub fn taken(&self) -> usize {
+        let room = self.room();
+        room.count - room.free
     }
 
     fn room(&self) -> MutexGuard<'_, Room> {

@@ -84,8 +84,9 @@ async fn a_phone_learns_at_once_that_the_node_has_closed_its_channel() -> Result
 
 #[test]
 fn the_page_names_the_gateways_certificate_and_password() -> Result<()> {
+    let is_app = |name: &str| name.starts_with("app-") && name.ends_with(".js");
     let (_, script) =
-        harbor_page::walk_up().into_iter().find(|(name, _)| *name == "main.js").context("a script")?;
+        harbor_page::walk_up().into_iter().find(|(name, _)| is_app(name)).context("a script")?;
     let fingerprint =
         Vec::from_iter(Sha256::digest(CERTIFICATE).iter().map(|byte| format!("{byte:02X}"))).join(":");
     let script = String::from_utf8_lossy(&script);

@@ -41,6 +41,8 @@ pub(crate) struct Port {
     pub twins: usize,
     /// Its place among them.
     pub rank: u8,
+    /// The same for emergencies.
+    pub urgent_rank: u8,
     pub reaches_all: bool,
 }
 
@@ -57,6 +59,8 @@ pub(crate) struct Layout {
     /// For each member and each that it reaches, how much an exchange between them is in the way of others. Empty
     /// where all reach all.
     pub crowds: Vec<Vec<f32>>,
+    /// Some member reaches all others.
+    pub has_hub: bool,
     /// Its sets of twins that lead to other segments.
     pub onward: Vec<usize>,
     /// A member's island has a satellite link that is always open, which draws the mail of all the land around.
@@ -166,6 +170,7 @@ impl Graph {
         graph.size_limits.sort_unstable();
         graph.size_limits.dedup();
         graph.find_twins();
+        graph.rank_for_emergencies();
         graph.find_funnels();
         graph.lands = Lands::new(&graph);
         graph.find_fiber_ends();
@@ -187,8 +192,9 @@ impl Graph {
                 self.ports_of[node.index()].push(PortId(self.ports.len() as u32));
             }
             let (segment, reaches_all) = (self.segments.len(), reached(member) == others);
-            self.ports.push(Port { node, segment, twins: 0, rank: 0, reaches_all });
+            self.ports.push(Port { node, segment, twins: 0, rank: 0, urgent_rank: 0, reaches_all });
         }
+        let has_hub = self.ports[first as usize..].iter().any(|port| port.reaches_all);
         let pairs: usize = (0..spec.members.len()).map(reached).sum();
         let overlap = pairs as f64 / (others * spec.members.len()).max(1) as f64;
         self.size_limits.push(spec.largest_sealed_bytes);
@@ -201,6 +207,7 @@ impl Graph {
             overlap,
             border_pairs,
             crowds,
+            has_hub,
             onward: Vec::new(),
             is_funnel: false,
         };
@@ -219,6 +226,28 @@ impl Graph {
         self.fiber_places = vec![usize::MAX; self.ports_of.len()];
         ends.iter().enumerate().for_each(|(place, node)| self.fiber_places[node.index()] = place);
         self.fiber_ends = ends;
+    }
+
+    /// Where a node can use only one segment at a time, each set of twins starts from a node that others don't.
+    fn rank_for_emergencies(&mut self) {
+        let mut first_on = vec![0; self.ports_of.len()];
+        let mut sets = Vec::from_iter(&self.twins);
+        sets.sort_by_key(|set| set.len());
+        for set in sets {
+            let node = |place: usize| self.ports[set[place].index()].node.index();
+            let is_exclusive = self.segments[self.ports[set[0].index()].segment].spec.turns.is_exclusive;
+            let first = (0..set.len()).min_by_key(|&place| first_on[node(place)]).filter(|_| is_exclusive);
+            first.into_iter().for_each(|place| first_on[node(place)] += 1);
+            for (rank, port) in set.iter().cycle().skip(first.unwrap_or(0)).take(set.len()).enumerate() {
+                self.ports[port.index()].urgent_rank = rank.try_into().unwrap_or(u8::MAX);
+            }
+        }
+    }
+
+    /// Whether its node has no island, and can use only one of its segments at a time.
+    pub(crate) fn is_exclusive_bridge(&self, port: PortId) -> bool {
+        let island = self.plan.island_of(self.port(port).node);
+        self.segment(port).turns.is_exclusive && self.plan.islands()[island.index()].len() == 1
     }
 
     fn find_funnels(&mut self) {
@@ -298,6 +327,13 @@ impl Graph {
 
     pub fn ports_of(&self, node: NodeId) -> &[PortId] {
         self.ports_of.get(node.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether mail may pass through a port's node: it has another port, or is needed between members that don't hear each other.
+    pub(crate) fn leads_on(&self, port: PortId) -> bool {
+        self.ports_of(self.port(port).node).len() > 1
+            || self.port(port).reaches_all && self.segment(port).hearers.is_some()
+            || !self.layout(port).has_hub
     }
 
     pub fn segment(&self, port: PortId) -> &Segment {

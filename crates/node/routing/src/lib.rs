@@ -8,9 +8,11 @@
 //! | `loads` | The work that waits at each port, and the price that this puts on it |
 //! | `fiber` | How far fiber is counted on after a sign of a cut, and `sightline` for where a neighbour's still leads |
 //! | `starts` | Which neighbours' starts are news, as they may have lost mail |
+//! | `challenges` | Testing the facts that leave an emergency with no way |
 //! | `topology` | All of the above, kept in step |
 //! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
 //! | `search` | The cheapest way to a node, with `calendar` and `clock` for planned windows, and `trees` for those found so far |
+//! | `post` | Which link carries a letter, by the `own_ways` |
 //! | `abroad` | Where mail for another county leaves this one |
 //! | `budget` | The hops that a bundle may still make, which rule out loops |
 //! | `queues` | The bundles that wait for each first hop |
@@ -21,6 +23,7 @@ mod backbone;
 mod budget;
 mod calendar;
 mod calls;
+mod challenges;
 mod clock;
 mod fiber;
 mod gossip;
@@ -29,9 +32,11 @@ mod lifelines;
 mod links;
 mod loads;
 mod outlook;
+mod own_ways;
 mod post;
 mod queues;
 mod reach;
+mod reserve;
 mod router;
 mod search;
 mod sightline;
@@ -47,6 +52,7 @@ pub use graph::{CarrierId, Graph, Hop, PortId};
 pub use links::Loss;
 pub use outlook::Hindrance;
 pub use queues::Waiting;
+pub use reserve::Reserve;
 pub use router::Router;
 pub use search::{Journey, Step};
 pub use watch::Crowded;

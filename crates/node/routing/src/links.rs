@@ -38,7 +38,7 @@ pub(crate) enum State {
     Unheard,
     /// Up, but this end has no room for files that would pass.
     Crowded,
-    /// Up, and the far end has started again since this end gave it mail.
+    /// Up, and the far end has started again since this end gave it mail. A modem's port says it of itself if it has lost mail.
     Restarted,
 }
 
@@ -77,9 +77,14 @@ pub struct Loss {
 
 #[derive(Default)]
 pub(crate) struct Links {
+    /// By the near end, with the far one. A search asks for these at every link.
+    of_links: Vec<Option<(PortId, Fact)>>,
+    /// Those of any other hop.
     facts: FxHashMap<Hop, Fact>,
     /// Every metered port that some fact names.
     records: FxHashMap<PortId, Record>,
+    /// The same, by port.
+    is_named: Vec<bool>,
     named_segments: FxHashSet<usize>,
     fragile_down: usize,
     /// The links to guests that some fact names. Only their near ends speak.
@@ -133,7 +138,10 @@ impl Fact {
 
 impl Links {
     pub fn get(&self, hop: Hop) -> Option<Fact> {
-        self.facts.get(&hop).copied()
+        match self.of_links.get(hop.from.index()) {
+            Some(&Some((to, fact))) if to == hop.to => Some(fact),
+            _ => self.facts.get(&hop).copied(),
+        }
     }
 
     pub fn state(&self, hop: Hop) -> Option<State> {
@@ -141,12 +149,14 @@ impl Links {
     }
 
     pub fn hops(&self) -> impl Iterator<Item = Hop> {
-        self.facts.keys().copied()
+        let links =
+            (0..).map(PortId).zip(&self.of_links).filter_map(|(from, it)| Some(Hop { from, to: (*it)?.0 }));
+        links.chain(self.facts.keys().copied())
     }
 
     /// Whether some fact names this metered port.
     pub fn is_named(&self, port: PortId) -> bool {
-        self.records.contains_key(&port)
+        self.is_named.get(port.index()) == Some(&true)
     }
 
     pub fn names_any_of(&self, segment: usize) -> bool {
@@ -181,7 +191,12 @@ impl Links {
 
     pub fn set(&mut self, graph: &Graph, hop: Hop, fact: Fact) {
         self.calls.note(graph, hop, self.state(hop), fact);
-        let was_down = self.facts.insert(hop, fact).is_some_and(|old| old.state == State::Down);
+        let was_down = self.state(hop) == Some(State::Down);
+        if !graph.is_metered(hop.from) && graph.layout(hop.from).ports.len() == 2 && hop.from != hop.to {
+            *slot(&mut self.of_links, hop.from) = Some((hop.to, fact));
+        } else {
+            self.facts.insert(hop, fact);
+        }
         let is_down = fact.state == State::Down;
         self.borders.extend((graph.crosses_border(hop) && !graph.is_metered(hop.from)).then_some(hop));
         let end = (graph.port(hop.from).node, hop);
@@ -219,6 +234,7 @@ impl Links {
             .count() as u16;
         let out_since =
             down_since(Hop { from: port, to: port }).or(against().min().filter(|_| accusers >= WITNESSES));
+        *slot(&mut self.is_named, port) = true;
         self.named_segments.insert(graph.port(port).segment);
         self.records.insert(port, Record { accusers, accused, out_since });
     }
@@ -245,4 +261,10 @@ impl Links {
             |&(_, hop)| if hop.from == hop.to { !is_reached() } else { is_reached() && self.is_live(hop) },
         )
     }
+}
+
+/// The table grows only as far as the ports that are spoken of.
+fn slot<T: Clone + Default>(table: &mut Vec<T>, port: PortId) -> &mut T {
+    table.resize(table.len().max(port.index() + 1), T::default());
+    &mut table[port.index()]
 }

@@ -17,6 +17,8 @@ use crate::{Hop, Journey, Loss, PortId, Router, Step};
 const TYPICAL_TEXT_BYTES: u32 = 100;
 /// A queue with fewer bundles than this leaves at once.
 const FLOWING_BUNDLES: u32 = 32;
+/// With more texts than this waiting for a link, their receipts come later than an app expects by IP.
+const CLOGGED_S: f64 = 20.0;
 
 /// Why a bundle can't leave. The numbers are on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,9 @@ pub enum Hindrance {
     Duty = 3,
     Window = 4,
     Silence = 5,
+    /// It has no way, but a copy is being carried by hand.
+    Stick = 6,
+    Truck = 7,
 }
 
 /// For questions that are about no bundle in particular.
@@ -50,6 +55,27 @@ impl Router {
         self.topology.loads.load(port).is_low()
     }
 
+    /// Whether this node has found a metered hop to be down, or others its far end.
+    pub fn is_down(&self, hop: Hop) -> bool {
+        let links = &self.topology.links;
+        links.state(hop) == Some(crate::links::State::Down)
+            || self.is_out(hop) && !links.is_vouched(hop.reversed())
+    }
+
+    /// Whether some member of this port's segment hears all the others.
+    pub fn has_hub(&self, port: PortId) -> bool {
+        self.graph().layout(port).has_hub
+    }
+
+    /// The first metered segment of the cheapest way, and the port that sends on it. Links may lead there.
+    pub fn first_air(&mut self, now: Instant, journey: Journey) -> Option<(usize, PortId)> {
+        self.absorb(now);
+        let (graph, tree) =
+            (&self.topology.graph, self.trees.get(now, &self.topology, journey, Terms::Priced));
+        let hop = tree.way(graph, journey.target).filter(|hop| graph.is_metered(hop.from)).last()?;
+        Some((graph.port(hop.from).segment, hop.from))
+    }
+
     /// Whether this node has several links with windows.
     pub fn may_be_ferry(&self) -> bool {
         let Topology { graph, me, .. } = &self.topology;
@@ -59,6 +85,18 @@ impl Router {
     /// Whether a way begins with a link whose window is closed.
     pub fn awaits_window(&self, step: Step) -> bool {
         self.hindrance(step.hop) == Hindrance::Window
+    }
+
+    /// If some way waits for no window, even over fiber that is in doubt, the node at which it first leaves the air or ends.
+    /// That node knows better than this one whether it leads on.
+    pub fn way_round_windows(&mut self, now: Instant, journey: Journey) -> Option<NodeId> {
+        self.absorb(now);
+        let graph = &self.topology.graph;
+        let tree = self.trees.get(now, &self.topology, journey, Terms::Windowless);
+        tree.step(journey.target).filter(|step| !step.is_blocked)?;
+        let way = Vec::from_iter(tree.way(graph, journey.target));
+        let from_air = way.into_iter().rev().skip_while(|hop| !graph.is_metered(hop.from));
+        from_air.take_while(|hop| graph.is_metered(hop.from)).last().map(|hop| graph.port(hop.to).node)
     }
 
     /// Whether a path of unmetered links is up. A node reaches itself.
@@ -86,6 +124,11 @@ impl Router {
         self.topology.link_changes
     }
 
+    /// Moves whenever a node may have come into reach or left it, or its disk has failed or recovered.
+    pub fn facts_learnt(&self) -> u64 {
+        self.topology.facts_learnt
+    }
+
     /// Whether a path of unmetered links is up, by node.
     pub fn reach(&self) -> &[bool] {
         self.topology.reach()
@@ -98,7 +141,10 @@ impl Router {
 
     /// False once every way has been down for a grace.
     pub fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
-        self.reaches(node) || self.step(now, text_for(node), Terms::Shortest).is_some()
+        self.reaches(node) || {
+            self.absorb(now);
+            self.trees.has_way(now, &self.topology, text_for(node))
+        }
     }
 
     /// Whether another node's disk is failing, so that it takes nothing but emergencies and their receipts.
@@ -152,7 +198,7 @@ impl Router {
         let stalls_s = way.iter().map(|hop| {
             let (segment, mut load) = (graph.segment(hop.from), loads.load(hop.from));
             let Capacity::Metered { duty: Some(duty) } = segment.capacity else { return 0.0 };
-            load.all_s += f64::from(sealed_bytes) / segment.bytes_per_s;
+            load.all_s += segment.sending_s(Lane::Bulk, sealed_bytes.into());
             let starved_s = load.quote(segment, Tier::Rest, 0.0).wait_s;
             // A quote takes the duty for half a window old, but the file spends it now.
             if starved_s > 0.0 { starved_s + duty.window.as_secs_f64() / 2.0 } else { 0.0 }
@@ -172,6 +218,20 @@ impl Router {
         let step = exit.map(|exit| exit.step).or_else(|| tree.step(target)).filter(|step| !step.is_blocked);
         let is_last_mile = self.topology.reaches_off_island() || tree.has_fiber();
         step.map_or(Outlook::NoPath, |step| Outlook::Slow { wait: step.wait, is_last_mile })
+    }
+
+    /// The same for an app whose receipts are late. Behind a backlog on this node's link, handshakes would only lengthen it.
+    pub fn outlook_behind_backlog(&mut self, now: Instant, target: NodeId) -> Outlook {
+        let (outlook, graph) = (self.outlook(now, target), self.graph().clone());
+        let texts =
+            self.queued().filter(|(hop, queue)| queue.lane == Lane::Text && !graph.is_metered(hop.from));
+        let waits = texts.map(|(hop, it)| (hop, graph.segment(hop.from).sending_s(it.lane, it.sealed_bytes)));
+        let clogged =
+            Vec::from_iter(waits.filter(|&(_, wait_s)| outlook == Outlook::Fast && wait_s > CLOGGED_S));
+        let is_on_way =
+            |&(hop, _): &(Hop, f64)| self.route(now, text_for(target)).is_some_and(|it| it.hop == hop);
+        let slow = |(_, wait_s)| Outlook::Slow { wait: Duration::from_secs_f64(wait_s), is_last_mile: true };
+        clogged.into_iter().find(is_on_way).map_or(outlook, slow)
     }
 
     /// Whether such a bundle would leave again at once, on a link that has next to nothing waiting.
@@ -203,7 +263,7 @@ impl Router {
         let (segment, tier) = (self.graph().segment(port), Tier::of(lane));
         let Capacity::Metered { duty: Some(duty) } = segment.capacity else { return 0.0 };
         let queues = self.queues_at(port).filter(|queue| Tier::of(queue.lane) <= tier);
-        let queued_s = queues.map(|queue| queue.sealed_bytes).sum::<u64>() as f64 / segment.bytes_per_s;
+        let queued_s = segment.sending_s(lane, queues.map(|queue| queue.sealed_bytes).sum());
         (self.topology.loads.load(port).spent + queued_s / duty.allowance.as_secs_f64()) / tier.share()
     }
 
@@ -215,7 +275,10 @@ impl Router {
     /// How long the scarcest port on the shortest way takes to send such a bundle and earn back the duty.
     pub fn toll(&mut self, now: Instant, journey: Journey) -> Duration {
         let way = self.shortest_way(now, journey);
-        let per_byte_s = way.iter().map(|hop| 1.0 / self.graph().segment(hop.from).lasting_bytes_per_s());
+        let per_byte_s = way.iter().map(|hop| self.graph().segment(hop.from)).map(|segment| {
+            let speedup = if journey.lane.is_urgent() { 1.0 } else { segment.turns.speedup };
+            1.0 / (segment.lasting_bytes_per_s() * speedup)
+        });
         Duration::from_secs_f64(f64::from(journey.sealed_bytes) * per_byte_s.fold(0.0, f64::max))
     }
 

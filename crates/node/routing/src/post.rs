@@ -1,81 +1,22 @@
 //! Which link carries a message of the node's other parts. It goes as news, with no custody.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
-use std::time::Duration;
-
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
-use harbor_carrier::Segment;
 use harbor_region::NodeId;
 
 use crate::gossip::Errand;
 use crate::graph::PortId;
-use crate::links::State;
-use crate::reach::{Extent, onward};
+use crate::own_ways::{OwnWay, slowness};
 use crate::router::Router;
 use crate::search::Journey;
 use crate::topology::Topology;
 use crate::wire::{CONTROL_TOPIC, DATAGRAM_TOPIC};
 
-/// A link is as quick as it is for this much news, and not for one packet. Links that all carry that in a moment go by their delay.
-const LOAD_BYTES: f64 = 65_536.0;
-const MOMENT: Duration = Duration::from_millis(100);
-
-fn slowness(link: &Segment) -> Duration {
-    link.delay + Duration::from_secs_f64(LOAD_BYTES / link.bytes_per_s).saturating_sub(MOMENT)
-}
-
-/// The quickest ways by lasting links that have no foreign node in them.
-#[derive(Default)]
-pub(crate) struct OwnWays {
-    /// The router's epoch and its count of links' changes, when they were worked out.
-    as_of: Option<(u64, u64)>,
-    ways: BTreeMap<NodeId, OwnWay>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct OwnWay {
-    slowness: Duration,
-    pub delay: Duration,
-    pub neighbour: NodeId,
-    /// Of its slowest link.
-    pub bytes_per_s: u64,
-}
-
-fn own_ways(Topology { graph, links, me, .. }: &Topology) -> BTreeMap<NodeId, OwnWay> {
-    let start =
-        OwnWay { slowness: Duration::ZERO, delay: Duration::ZERO, neighbour: *me, bytes_per_s: u64::MAX };
-    let (mut ways, mut open) = (BTreeMap::new(), BinaryHeap::from([Reverse((start, *me))]));
-    while let Some(Reverse((way, node))) = open.pop() {
-        if ways.contains_key(&node) {
-            continue;
-        }
-        ways.insert(node, way);
-        for (hop, next) in onward(graph, links, Extent::Lasting, node) {
-            if links.state(hop) != Some(State::Foreign) && !ways.contains_key(&next) {
-                let link = graph.segment(hop.from);
-                let longer = OwnWay {
-                    slowness: way.slowness + slowness(link),
-                    delay: way.delay + link.delay,
-                    neighbour: if node == *me { next } else { way.neighbour },
-                    bytes_per_s: way.bytes_per_s.min(link.bytes_per_s.ceil() as u64),
-                };
-                open.push(Reverse((longer, next)));
-            }
-        }
-    }
-    ways
-}
-
 impl Router {
     /// The way of letters to a node that lasting links reach. Mail may have a cheaper one, which takes no letters.
     pub fn own_way(&mut self, target: NodeId) -> Option<OwnWay> {
-        let as_of = Some((self.epoch(), self.link_changes()));
-        if self.own_ways.as_of != as_of {
-            self.own_ways = OwnWays { as_of, ways: own_ways(&self.topology) };
-        }
-        self.own_ways.ways.get(&target).copied().filter(|_| target != self.topology.me)
+        let Topology { graph, links, own_ways, me, .. } = &mut self.topology;
+        own_ways.get(graph, links, *me, target)
     }
 
     /// The neighbour who is next on a letter's way.

@@ -72,6 +72,11 @@ impl Queues {
         self.iter().filter(move |(hop, _)| hop.from == port).map(|(_, queue)| queue)
     }
 
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        let heaps = self.shelves.iter().flat_map(|shelf| &shelf.heaps);
+        heaps.flat_map(|(_, heap)| heap).map(|Reverse(waiting)| waiting.ticket)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let heaps = self.shelves.iter().flat_map(|shelf| &shelf.heaps);
         heaps.map(|(_, heap)| heap.capacity() * size_of::<Waiting>()).sum()

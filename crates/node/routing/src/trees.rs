@@ -1,7 +1,7 @@
-//! The searches made since routes or prices last changed.
+//! The searches made since nearby routes or prices last changed.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Trail};
 
@@ -39,6 +39,14 @@ impl Trees {
         self.0.retain(|class, _| !is_stale(class));
     }
 
+    /// Distant facts about these segments have changed.
+    pub fn mend(&mut self, now: Instant, topology: &Topology, segments: &BTreeSet<usize>) {
+        self.0.retain(|_, (found, approaches)| {
+            *approaches = None;
+            found.get_mut().mend(now, topology, segments)
+        });
+    }
+
     pub fn step(
         &mut self,
         now: Instant,
@@ -50,6 +58,22 @@ impl Trees {
             true => self.exit(now, topology, journey, terms, Trail::NONE).map(|exit| exit.step),
             false => self.get(now, topology, journey, terms).step(journey.target),
         }
+    }
+
+    /// Whether there is any way. Prices don't bear on that, so it shares the search that the bundle's route will need.
+    pub fn has_way(&mut self, now: Instant, topology: &Topology, journey: Journey) -> bool {
+        let (shortest, target) = (Class::of(topology, journey, Terms::Shortest), journey.target);
+        // The shortest ways outlast the others, so only they are searched again for a node that has none.
+        let is_settled = self.0.get(&shortest).is_some_and(|it| it.0.borrow().is_exhausted());
+        if !is_settled && !topology.graph.has_windows && !target.is_abroad() {
+            let mut others = self.0.iter().filter(|(class, _)| class.covers(&shortest));
+            if others.any(|(_, it)| it.0.borrow().has_way(topology, target))
+                || self.step(now, topology, journey, Terms::Priced).is_some()
+            {
+                return true;
+            }
+        }
+        self.step(now, topology, journey, Terms::Shortest).is_some()
     }
 
     pub fn exit(

@@ -11,6 +11,7 @@ use crate::calendar::Call;
 use crate::clock::PlanClock;
 use crate::graph::{Graph, Hop};
 use crate::links::State;
+use crate::reserve::Reserve;
 
 /// A link that drops twice within this time is unstable until it has not dropped for as long.
 const FLAP_MEMORY: Duration = Duration::from_secs(30);
@@ -39,10 +40,10 @@ struct Link {
 pub(crate) struct Watch {
     links: BTreeMap<Hop, Link>,
     started: Instant,
-    /// This node can't take custody, so others should go round it where they can.
-    pub is_ailing: bool,
-    /// The same where it only lacks room.
+    pub is_disk_failing: bool,
+    /// It lacks room for what would pass.
     pub crowded: Option<Crowded>,
+    pub reserve: Reserve,
     /// When time alone may change a state.
     pub deadline: Option<Instant>,
 }
@@ -52,7 +53,19 @@ impl Watch {
         let ports = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
         let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
         let links = hops.map(|hop| (hop, Link::default())).collect();
-        Self { links, started: now, is_ailing: false, crowded: None, deadline: None }
+        Self {
+            links,
+            started: now,
+            is_disk_failing: false,
+            crowded: None,
+            reserve: Reserve::Ample,
+            deadline: None,
+        }
+    }
+
+    /// This node can't keep custody, so others should go round it where they can.
+    pub fn is_ailing(&self) -> bool {
+        self.is_disk_failing || self.reserve == Reserve::Last
     }
 
     /// True if a session has begun or ended, also one beyond a foreign bundle node.
@@ -89,6 +102,7 @@ impl Watch {
         word: Option<State>,
     ) -> Vec<(Hop, State)> {
         let (mut timers, time) = (vec![self.started + START_UP], clock.read(now));
+        let is_shunned = self.crowded == Some(Crowded::Texts) || self.reserve == Reserve::Low;
         let states = self.links.iter().map(|(&hop, link)| {
             let (layout, window) = (graph.layout(hop.from), graph.layout(hop.from).window());
             let check = window
@@ -102,8 +116,8 @@ impl Watch {
                 None => link.last_drop.is_some() || now - self.started >= START_UP,
             };
             let state = match link.is_up && (link.is_heard || graph.crosses_border(hop)) {
-                true if self.is_ailing => State::Ailing,
-                true if now < link.unstable_until || self.crowded == Some(Crowded::Texts) => State::Unstable,
+                true if self.is_ailing() => State::Ailing,
+                true if now < link.unstable_until || is_shunned => State::Unstable,
                 true => word
                     .filter(|_| layout.is_fragile())
                     .or(self.crowded.map(|_| State::Crowded))

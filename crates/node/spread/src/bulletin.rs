@@ -11,6 +11,8 @@ use harbor_bundle::app::BulletinId;
 const ALERT: u8 = 1;
 /// A [`harbor_region::delta`].
 const PLAN: u8 = 2;
+/// The same as an [`ALERT`], of version 4. That is for the earlier ones.
+const ALERT_4: u8 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Bulletin {
@@ -45,7 +47,8 @@ impl Bulletin {
     pub fn of_alert(now: Instant, signed: &Signed, age: Duration) -> Self {
         let (alert, signature) = signed.parts();
         let alert = alert.convert(|text| Some(harbor_text::pack(text.as_bytes()))).expect("any text packs");
-        Self::new(now, signed.id, alert.encode([&[ALERT], &signature[..]].concat()).into(), age)
+        let kind = if alert.version() < ALERT_4 { ALERT } else { ALERT_4 };
+        Self::new(now, signed.id, alert.encode([&[kind], &signature[..]].concat()).into(), age)
     }
 
     pub fn of_plan(delta: &[u8]) -> Self {
@@ -53,7 +56,7 @@ impl Bulletin {
     }
 
     pub fn is_alert(&self) -> bool {
-        self.packed.first() == Some(&ALERT)
+        matches!(self.packed.first(), Some(&(ALERT | ALERT_4)))
     }
 
     /// A plan never expires, and has no age.
@@ -74,8 +77,8 @@ impl Bulletin {
     pub fn unpack(&self) -> Option<Content> {
         let is_named = |bytes: &Bytes| BulletinId::of(bytes) == self.id;
         match *self.packed.first()? {
-            ALERT if !is_large(self.packed.len()) => {
-                unpack_alert(&self.packed[1..]).filter(is_named).map(Content::Alert)
+            ALERT | ALERT_4 if !is_large(self.packed.len()) => {
+                unpack_alert(&self.packed).filter(is_named).map(Content::Alert)
             }
             PLAN => Some(self.packed.slice(1..)).filter(is_named).map(Content::Plan),
             _ => None,
@@ -85,14 +88,19 @@ impl Bulletin {
 
 /// How long nodes keep the alert that these bytes are the whole of.
 pub fn kept_for(packed: &[u8]) -> Option<Duration> {
-    let (_signature, body) = packed.strip_prefix(&[ALERT])?.split_first_chunk::<64>()?;
-    Some(Duration::from_secs(Alert::<&[u8]>::decode(body)?.kept_s.into()))
+    Some(Duration::from_secs(split_alert(packed)?.0.kept_s.into()))
+}
+
+fn split_alert(packed: &[u8]) -> Option<(Alert<&[u8]>, &[u8; 64])> {
+    let (&version, rest) = packed.split_first().filter(|(kind, _)| [ALERT, ALERT_4].contains(kind))?;
+    let (signature, body) = rest.split_first_chunk()?;
+    Some((Alert::decode(version, body)?, signature))
 }
 
 fn unpack_alert(packed: &[u8]) -> Option<Bytes> {
-    let (signature, body) = packed.split_first_chunk()?;
+    let (alert, signature) = split_alert(packed)?;
     let mut room_bytes = LARGEST_BYTES;
-    let alert = Alert::<&[u8]>::decode(body)?.convert(|text| {
+    let alert = alert.convert(|text| {
         let plain = harbor_text::unpack(text, room_bytes).ok()?;
         room_bytes -= plain.len();
         String::from_utf8(plain).ok()

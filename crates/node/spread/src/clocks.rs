@@ -19,7 +19,7 @@ pub struct Clocks {
     neighbours: BTreeMap<NodeId, i64>,
 }
 
-fn steady_s(now: Instant) -> i64 {
+pub fn steady_s(now: Instant) -> i64 {
     (now - Instant::ZERO).as_secs().cast_signed()
 }
 

@@ -12,17 +12,24 @@
 //! | `link` | What an unmetered neighbour is owed |
 //! | `air` | What to say on a shared channel, and when |
 //! | `clocks` | What the neighbours' wall clocks read, for an app that dates an alert |
+//! | `timeline` | Counting time across a restart, with a neighbour as the witness |
+//! | `inquiry` | Asking such a witness, and being one |
+//! | `afar` | Following another county's alerts, and letting its gateways follow ours |
 //! | `wire` | The messages |
 
+mod afar;
 mod air;
 mod bulletin;
 mod clocks;
 mod fountain;
+mod inquiry;
 mod link;
 mod shelf;
 mod spread;
+mod timeline;
 mod wire;
 
+pub use afar::Mail;
 pub use link::lifetime;
 pub use shelf::{Ages, Change, Record, Rejection};
 pub use spread::{Spread, Stats};

@@ -142,7 +142,7 @@ impl Link {
             ids.sort_unstable();
             let (page, next) = Summary::page(shelf.plans.serial(), &ids, self.next_page, MESSAGE_BYTES);
             self.next_page = next;
-            return Some(Message::Summary(page).encode());
+            return Some(Message::StampedSummary(page, shelf.timeline.stamp(now)).encode());
         }
         let (left, fountain) = self.owed.front_mut()?;
         let symbol = fountain.next(now);

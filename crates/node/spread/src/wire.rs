@@ -5,6 +5,8 @@ use harbor_bundle::app::BulletinId;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::timeline::{Mark, Run};
+
 /// The router's and health's messages start with other bytes.
 pub const TOPIC: u8 = 0x43;
 /// The most that a message adds to its symbol.
@@ -29,6 +31,13 @@ pub enum Message {
     },
     /// Of an alert that another has replaced. The air keeps no order, so it is taken only after that one.
     ReplacedSymbol(Symbol),
+    /// With the name and age of the sender's run.
+    StampedSummary(Summary, (Run, u32)),
+    /// Asks how many seconds ago some marks were, and says that of others.
+    Marks {
+        asked: Vec<Mark>,
+        ages: Vec<(Mark, u32)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

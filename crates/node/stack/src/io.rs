@@ -28,8 +28,6 @@ pub struct Config {
 pub enum Input {
     Stream(harbor_stream::Input),
     Modem(ChannelId, ModemEvent),
-    /// Give it every few seconds where modems can hang. See [`harbor_radio::Radio::check_hearing`].
-    CheckHearing,
     /// Each gets one answer, from [`crate::Stack::poll_file_answer`].
     File(harbor_file::Request),
     /// A connection's first packet opens it.

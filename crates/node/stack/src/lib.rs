@@ -10,6 +10,7 @@ mod rollout;
 mod shunning;
 mod status;
 mod stick;
+mod surrender;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use harbor_carrier::{Carrier, ContactState, SegmentId};
 use harbor_health::{Board, Heard};
 use harbor_modem::ModemEvent;
 use harbor_node::Node;
+use harbor_notices::Notices;
 use harbor_radio::Radio;
 use harbor_region::{Channel, ChannelId, LinkId, Plan};
 use harbor_routing::{CarrierId, Graph};
@@ -34,9 +36,14 @@ use bulletins::Bulletins;
 use rollout::Rollout;
 use shunning::{Shunned, Shunning};
 use stick::Stick;
+use surrender::Surrender;
 
+pub use bulletins::PublicAlert;
 pub use harbor_health::HealthStatus;
+pub use harbor_node::RECORD_TYPES;
 pub use harbor_node::{AppConnection, Books, Orphans, SecondFolder, StoreStatus};
+pub use harbor_radio::WIRE_VERSION as RADIO_VERSION;
+pub use harbor_routing::Reserve;
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
 pub use health::Machine;
 pub use io::{Config, Input, Output};
@@ -70,13 +77,15 @@ pub struct Stack<D> {
     streams: Streams,
     radio: Radio,
     stick: Stick,
+    surrender: Surrender,
     board: RefCell<Board>,
     bulletins: Bulletins,
     rollout: Rollout,
     shunned_links: Shunned,
     shunned_radios: Shunned,
     adoption: Option<Adoption>,
-    machine: Machine,
+    /// `None` until the driver has told of it.
+    machine: Option<Machine>,
     opened: Instant,
     /// The modems that are attached, for the radio of a new plan.
     modems: BTreeSet<ChannelId>,
@@ -93,9 +102,12 @@ impl<D: Disk> Stack<D> {
         let streams = Streams::new(&plan, foreign(&config), id, keys.clone(), rng.random(), now);
         let mut node = Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?;
         node.set_keys(&keys);
+        node.store_mut().space_syncs();
         let spread = Spread::new(now, config.atlas.graph.clone(), id, own_stream.random(), news_room(&plan));
+        let (place, seed) = ((config.atlas.graph.clone(), id), own_stream.random());
+        let notices = |stored| Notices::new(now, place, seed, news_room(&plan), stored);
         Ok(Self {
-            bulletins: Bulletins::open(now, spread, &mut node),
+            bulletins: Bulletins::open(now, spread, notices, &mut node),
             rollout: Rollout::new(id),
             shunned_links: Shunned::default(),
             shunned_radios: Shunned::default(),
@@ -104,9 +116,10 @@ impl<D: Disk> Stack<D> {
             streams,
             radio: new_radio(now, &config, &mut rng),
             board: RefCell::new(Board::new(now, config.atlas.graph.clone(), id, &keys, board_seed)),
-            machine: Machine::default(),
+            machine: None,
             opened: now,
             stick: Stick::new(plan, id, keys, rng.random()),
+            surrender: Surrender::default(),
             modems: BTreeSet::new(),
             config,
             rng,
@@ -129,7 +142,6 @@ impl<D: Disk> Stack<D> {
                 }
                 self.radio.handle_modem(now, channel, event);
             }
-            Input::CheckHearing => self.radio.check_hearing(now),
             Input::File(request) => self.stick.handle(now, request, self.bulletins.spread.get_mut()),
             Input::App(connection, packet) => {
                 if let Some(packet) = self.bulletins.handle_app(now, connection, packet) {
@@ -151,7 +163,10 @@ impl<D: Disk> Stack<D> {
                 .get_mut()
                 .handle_wall_clock(now, unix.as_secs().try_into().unwrap_or(u32::MAX)),
             Input::Machine(machine) => {
-                self.machine = machine;
+                self.machine = Some(machine);
+                self.node.handle_reserve(machine.reserve);
+                self.node.handle_trial(machine.notes.update.is_trying());
+                self.radio.watch_hearing(now);
                 self.publish_health(now);
             }
             Input::Plan(plan, atlas, foreign_links) => self.set_plan(now, plan, atlas, foreign_links),
@@ -171,8 +186,10 @@ impl<D: Disk> Stack<D> {
         }
         self.board.get_mut().drive(now);
         self.drive_bulletins(now);
+        self.surrender.drive(now, &self.config.plan.region, &mut self.streams, &mut self.node);
         loop {
-            let riders: &[&RefCell<dyn Rider>] = &[&self.bulletins.spread, &self.board];
+            let riders: &[&RefCell<dyn Rider>] =
+                &[&self.bulletins.spread, &self.board, &self.bulletins.notices];
             let region = &self.config.plan.region;
             let streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, region, now };
             let radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, region, now };
@@ -187,8 +204,9 @@ impl<D: Disk> Stack<D> {
 
     /// True if it may have given the store or a carrier something to do.
     fn drive_bulletins(&mut self, now: Instant) -> bool {
+        let mut has_news =
+            self.bulletins.drive_spread(now, &mut self.node) | self.bulletins.drive_notices(now);
         let spread = self.bulletins.spread.get_mut();
-        let mut has_news = spread.drive(now);
         if let Some(newest) = spread.newest_plan() {
             has_news |= self.node.mail_plans(now, newest, |serial| spread.plan_after(serial));
         }
@@ -265,13 +283,22 @@ impl<D: Disk> Stack<D> {
         let deadlines =
             [self.node.deadline(), self.streams.deadline(), self.radio.deadline(), self.stick.deadline()];
         let spread = self.bulletins.spread.borrow().deadline();
-        let riders =
-            [self.board.borrow().deadline(), spread, self.bulletins.deadline(), self.rollout.deadline()];
+        let riders = [
+            self.board.borrow().deadline(),
+            spread,
+            self.bulletins.notices.borrow().deadline(),
+            self.bulletins.deadline(),
+            self.rollout.deadline(),
+        ];
         deadlines.into_iter().chain(riders).flatten().min()
     }
 
     pub fn stuck_emergency(&mut self, now: Instant) -> Option<harbor_node::Stuck> {
         self.node.stuck_emergency(now)
+    }
+
+    pub fn waiting_replies(&mut self, now: Instant) -> u64 {
+        self.node.waiting_replies(now)
     }
 
     pub fn status(&self, now: Instant) -> Status {
@@ -287,7 +314,7 @@ impl<D: Disk> Stack<D> {
     pub fn own_status(&self, now: Instant) -> Status {
         let (mut node, mut radio) = (self.node.status(), self.radio.stats(now));
         let bulletins = self.bulletins.spread.borrow().stats(now);
-        bulletins::account(&bulletins, &mut radio.air_bytes);
+        bulletins::account(&bulletins, self.bulletins.notices.borrow().air_bytes(), &mut radio.air_bytes);
         node.add_drops("stream_", self.streams.faults());
         node.add_drops("file_", self.stick.files.faults());
         node.add_drops("radio_", radio.drops.clone());
@@ -309,6 +336,7 @@ impl<D: Disk> Stack<D> {
             radio,
             health: HealthStatus::default(),
             bulletins,
+            battery: self.machine.and_then(|machine| machine.battery),
             plan_problems: self
                 .bulletins
                 .spread
@@ -379,8 +407,12 @@ impl<D: Disk> Stack<D> {
     }
 
     fn publish_health(&mut self, now: Instant) {
-        let record =
-            health::record(&self.own_status(now), self.machine, &self.config.plan, now - self.opened);
+        let record = health::record(
+            &self.own_status(now),
+            self.machine.unwrap_or_default(),
+            &self.config.plan,
+            now - self.opened,
+        );
         self.board.get_mut().publish(now, record);
     }
 
@@ -390,6 +422,7 @@ impl<D: Disk> Stack<D> {
         self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
         self.board.get_mut().handle_graph(atlas.graph.clone());
         self.bulletins.spread.get_mut().handle_graph(now, atlas.graph.clone(), news_room(&plan));
+        self.bulletins.notices.get_mut().handle_graph(now, atlas.graph.clone(), news_room(&plan));
         self.config.foreign_links = foreign_links;
         (self.shunned_links, self.shunned_radios) = Default::default();
         self.streams.set_plan(now, &plan, foreign(&self.config));
@@ -397,10 +430,9 @@ impl<D: Disk> Stack<D> {
         (self.config.plan, self.config.atlas) = (plan, atlas);
         let old = std::mem::replace(&mut self.radio, new_radio(now, &self.config, &mut self.rng));
         self.radio.restore_remnants(now, &old.remnants(now));
+        self.machine.inspect(|_| self.radio.watch_hearing(now));
         for &channel in &self.modems {
-            for event in
-                [ModemEvent::Attached].into_iter().chain(old.statement(now, channel).map(ModemEvent::Duty))
-            {
+            for event in [ModemEvent::Attached].into_iter().chain(old.statements(now, channel)) {
                 self.radio.handle_modem(now, channel, event);
             }
         }

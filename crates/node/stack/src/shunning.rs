@@ -73,6 +73,10 @@ impl<C: Carrier> Carrier for Shunning<'_, C> {
         self.0.spent(now, segment)
     }
 
+    fn heard_at(&self, contact: Contact) -> Option<Instant> {
+        self.0.heard_at(contact)
+    }
+
     fn brace(&mut self, now: Instant) {
         self.0.brace(now);
     }

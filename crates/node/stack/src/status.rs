@@ -14,6 +14,8 @@ pub struct Status {
     pub health: crate::HealthStatus,
     #[serde(default)]
     pub bulletins: harbor_spread::Stats,
+    #[serde(default)]
+    pub battery: Option<harbor_health::Battery>,
     /// Why the newest plan is not run as it stands.
     #[serde(default)]
     pub plan_problems: Vec<String>,

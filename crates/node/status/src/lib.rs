@@ -10,4 +10,4 @@ mod report;
 
 pub use harbor_node::BorderState;
 pub use harbor_node::Stuck;
-pub use report::{ModemReport, Problem, Report, border_words, fetch_report, printable};
+pub use report::{ModemReport, Problem, Report, battery_words, border_words, fetch_report, printable};

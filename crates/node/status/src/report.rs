@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use harbor_config::Listen;
+use harbor_health::Battery;
 use harbor_node::BorderState;
 use harbor_stack::{HealthStatus, LinkStatus, Status};
 use indicatif::{BinaryBytes, HumanDuration};
@@ -31,6 +32,11 @@ pub struct Report {
     pub problems: Vec<Problem>,
     #[serde(default)]
     pub stuck_emergency: Option<crate::Stuck>,
+    /// Desks' words to their callers. They travel as emergencies, and `node` counts them so.
+    #[serde(default)]
+    pub waiting_replies: u64,
+    #[serde(default)]
+    pub update: harbor_health::Update,
     pub node: Status,
 }
 
@@ -70,9 +76,12 @@ pub fn fetch_report(address: &str) -> anyhow::Result<Report> {
 }
 
 impl Report {
-    /// How many bundles it holds for someone else, by the name of their class.
+    /// How many bundles it holds for someone else, by the name of their class. A desk's reply counts as an urgent receipt.
     pub fn waiting(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
-        LANES.into_iter().zip(self.node.waiting)
+        let mut waiting = self.node.waiting;
+        let replies = self.waiting_replies.min(waiting[0]);
+        (waiting[0], waiting[1]) = (waiting[0] - replies, waiting[1] + replies);
+        LANES.into_iter().zip(waiting)
     }
 
     /// How many bundles have yet to leave, by the name of their queue.
@@ -92,6 +101,9 @@ impl Display for Report {
         let uptime = span(self.uptime_s);
         let (name, region) = (printable(&node.name), printable(&self.region));
         writeln!(out, "{name} in {region} (plan {}), up for {uptime}", self.plan_serial)?;
+        if let Some(words) = self.update.words() {
+            writeln!(out, "Version {}: {words}", printable(&self.version))?;
+        }
         writeln!(out, "\nProblems:{}", if self.problems.is_empty() { " none" } else { "" })?;
         for Problem { part, name, cause, for_s } in &self.problems {
             let line = format!("{part} {name}, for {}: {cause}", span(*for_s));
@@ -112,6 +124,9 @@ impl Display for Report {
         }
         let HealthStatus { heard, overdue, .. } = node.health;
         writeln!(out, "\nHealth: {heard} nodes heard of, {overdue} of them overdue")?;
+        if let Some(battery) = node.battery {
+            writeln!(out, "\nBattery: {}", battery_words(battery))?;
+        }
         writeln!(out, "\nModems: {}", self.modems.len())?;
         for modem in &self.modems {
             let state = if modem.attached { "attached" } else { "missing" };
@@ -124,8 +139,16 @@ impl Display for Report {
             )?;
         }
         writeln!(out, "\nApps: {} attached, on {} connections", node.attached_apps, self.app_connections)?;
-        let (waiting, emergencies) = (node.waiting.iter().sum::<u64>(), node.waiting[0]);
+        let (waiting, emergencies) =
+            (node.waiting.iter().sum::<u64>(), node.waiting[0].saturating_sub(self.waiting_replies));
         writeln!(out, "\nWaiting: {waiting} bundles, {emergencies} of them emergencies")?;
+        if let riding @ 1.. = node.riding.iter().sum::<u64>() {
+            let [emergencies, .., files] = node.riding;
+            writeln!(
+                out,
+                "Riding on it: {riding} copies, {emergencies} of them emergencies and {files} bulk"
+            )?;
+        }
         let (used, quota) = (BinaryBytes(store.disk_bytes), BinaryBytes(store.quota_bytes));
         let warning = if store.failing { " (THE DISK IS FAILING)" } else { "" };
         writeln!(out, "\nStore: {} bundles, {used} of {quota}{warning}", store.bundles)?;
@@ -145,6 +168,15 @@ impl Display for Report {
 
 fn span(seconds: f64) -> HumanDuration {
     HumanDuration(Duration::try_from_secs_f64(seconds).unwrap_or_default())
+}
+
+pub fn battery_words(Battery { percent, is_draining, minutes_left }: Battery) -> String {
+    match minutes_left {
+        Some(minutes @ ..120) => format!("{percent}%, about {minutes} min left"),
+        Some(minutes) => format!("{percent}%, about {} h left", minutes / 60),
+        None if is_draining => format!("{percent}%, draining"),
+        None => format!("{percent}%"),
+    }
 }
 
 pub fn border_words(state: BorderState) -> &'static str {

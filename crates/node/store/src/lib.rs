@@ -34,6 +34,7 @@ mod format;
 mod index;
 mod log;
 mod store;
+pub mod trial;
 
 pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, Settled, SyncJob, is_named};
 pub use format::{

@@ -107,6 +107,8 @@ pub struct Store<D> {
     lazy: Lazy,
     mark: Mark,
     durable: Mark,
+    /// The last mark that somebody waits for.
+    hurried: Mark,
     /// What the running sync covers.
     syncing: Option<Mark>,
     /// When the running sync will have hung, unless it has already.
@@ -150,6 +152,7 @@ impl<D: Disk> Store<D> {
             lazy: Lazy::default(),
             mark: Mark::default(),
             durable: Mark::default(),
+            hurried: Mark::default(),
             syncing: None,
             hangs_at_ms: None,
             retry: None,
@@ -307,6 +310,7 @@ impl<D: Disk> Store<D> {
             return false;
         }
         let wants_sync = self.write_out(now_ms);
+        wants_sync.then(|| self.note_sync(now_ms));
         self.hangs_at_ms =
             wants_sync.then(|| now_ms + HUNG_AFTER_MS + self.log.unsynced_bytes / LEAST_BYTES_PER_MS);
         wants_sync
@@ -331,7 +335,7 @@ impl<D: Disk> Store<D> {
         if self.retry.is_some() || self.lazy_sync_due(now_ms) {
             self.raise_mark();
         }
-        self.syncing = (self.mark > self.durable).then_some(self.mark);
+        self.syncing = (self.hurried > self.durable).then_some(self.mark);
         self.syncing.is_some()
     }
 
@@ -363,7 +367,7 @@ impl<D: Disk> Store<D> {
         match self.retry {
             _ if self.syncing.is_some() => self.hangs_at_ms,
             Some(retry) => Some(retry.at_ms),
-            None if self.changed => Some(0),
+            None if self.changed => Some(self.next_write_ms()),
             None => self.compaction.wake_ms.into_iter().chain(self.lazy.sync_ms).min(),
         }
     }
@@ -397,6 +401,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn write(&mut self, replaced: Option<Key>, record: &[u8], room_bytes: u64) -> Result<Key, Error> {
+        crate::trial::check(record);
         let key = match replaced {
             Some(key) => self.index.get(key).map(|_| key).ok_or(Error::NoSuchKey)?,
             None if self.index.len() == MAX_RECORDS => return Err(Error::Quota),
@@ -429,6 +434,7 @@ impl<D: Disk> Store<D> {
 
     fn raise_mark(&mut self) {
         self.mark.0 += 1;
+        self.hurried = self.mark;
     }
 
     fn append(&mut self, frame: Frame) -> Place {

@@ -194,6 +194,10 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
         self.carrier.spent(now, segment)
     }
 
+    fn heard_at(&self, contact: Contact) -> Option<Instant> {
+        self.carrier.heard_at(contact)
+    }
+
     fn brace(&mut self, now: Instant) {
         self.carrier.brace(now);
     }

@@ -1,11 +1,12 @@
-//! The `<info>` blocks: what an alert says in each language, for how long, and where.
+//! The `<info>` blocks: what an alert says in each language, and for how long.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
+use harbor_alert::Flag;
 use harbor_region::FileError;
 
 use crate::element::Element;
-use crate::{Info, Shape};
+use crate::{Info, Omissions, Outlines, area, words};
 
 /// As the standard says.
 const DEFAULT_LANGUAGE: &str = "en-US";
@@ -15,150 +16,162 @@ const PHONE_TEXT: &str = "CMAMlongtext";
 const SHORT_PHONE_TEXT: &str = "CMAMtext";
 /// An alert has one for each language and area.
 const MOST_INFOS: usize = 200;
+/// A time that is this near to `sent` means at once.
+const AT_ONCE_S: i64 = 300;
 
-pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, FileError> {
-    if !is_cancellation {
-        alert.require("info")?;
-    }
-    if let Some(excess) = alert.children("info").nth(MOST_INFOS) {
-        return Err(excess.error(format!("an alert may have at most {MOST_INFOS} <info> blocks")));
-    }
-    let read = |info: Element| {
-        let mut area = areas(info)?;
-        if is_cancellation {
-            // A point, such as an earthquake's, is no part of an area.
-            area.shapes.retain(|shape| !shape.is_point());
-            return Ok(area);
+/// What follows the title and the short text for phones, in this order.
+const BODY: [&str; 5] = ["description", "instruction", "audience", "senderName", "contact"];
+
+type Choice = (&'static str, Option<Flag>);
+
+/// Each word of the elements that are chosen from a list. One with no flag is what every alert says by sounding.
+const CHOICES: [(&str, &[Choice]); 4] = [
+    (
+        "responseType",
+        &[
+            ("Shelter", Some(Flag::Shelter)),
+            ("Evacuate", Some(Flag::Evacuate)),
+            ("Prepare", Some(Flag::Prepare)),
+            ("Execute", Some(Flag::Execute)),
+            ("Avoid", Some(Flag::Avoid)),
+            ("Monitor", Some(Flag::Monitor)),
+            ("AllClear", Some(Flag::AllClear)),
+            ("None", Some(Flag::NoAction)),
+        ],
+    ),
+    (
+        "urgency",
+        &[
+            ("Immediate", None),
+            ("Expected", None),
+            ("Future", Some(Flag::Future)),
+            ("Past", Some(Flag::Past)),
+            ("Unknown", None),
+        ],
+    ),
+    (
+        "severity",
+        &[
+            ("Extreme", Some(Flag::Extreme)),
+            ("Severe", Some(Flag::Severe)),
+            ("Moderate", Some(Flag::Moderate)),
+            ("Minor", Some(Flag::Minor)),
+            ("Unknown", None),
+        ],
+    ),
+    (
+        "certainty",
+        &[
+            ("Observed", None),
+            ("Very Likely", None),
+            ("Likely", None),
+            ("Possible", Some(Flag::Possible)),
+            ("Unlikely", Some(Flag::Unlikely)),
+            ("Unknown", None),
+        ],
+    ),
+];
+
+/// What all of a message's blocks are read by.
+pub struct Reader<'o> {
+    pub sent_s: i64,
+    pub is_cancellation: bool,
+    pub outlines: Outlines,
+    pub omissions: &'o mut Omissions,
+}
+
+impl Reader<'_> {
+    pub fn read_all(&mut self, alert: Element) -> Result<Vec<Info>, FileError> {
+        if let Some(excess) = alert.children("info").nth(MOST_INFOS) {
+            return Err(excess.error(format!("an alert may have at most {MOST_INFOS} <info> blocks")));
         }
-        let time = |name| info.child(name).map(Element::unix_s).transpose();
-        let [paragraphs, captions] = words(info)?;
+        let read = |info| {
+            let area = area::read(info, self.outlines, self.omissions)?;
+            let others = info
+                .children("parameter")
+                .filter(|it| !it.is_named(PHONE_TEXT) && !it.is_named(SHORT_PHONE_TEXT));
+            self.omissions.unheeded.extend(others.map(Element::described));
+            if self.is_cancellation { Ok(self.cancellation(info, area)) } else { self.warning(info, area) }
+        };
+        alert.children("info").map(read).collect()
+    }
+
+    /// Residents see the warning struck out at once, with none of this block's words.
+    fn cancellation(&mut self, info: Element, mut area: Info) -> Info {
+        let is_later = |it: &Element| it.unix_s().is_ok_and(|at_s| at_s > self.sent_s + AT_ONCE_S);
+        let said = ["headline", "description", "instruction", "audience"]
+            .into_iter()
+            .flat_map(|it| info.children(it));
+        let for_phones = [PHONE_TEXT, SHORT_PHONE_TEXT].into_iter().flat_map(|it| parameters(info, it));
+        let unheeded = said.chain(for_phones).chain(info.children("effective").filter(is_later));
+        self.omissions.unheeded.extend(unheeded.map(Element::described));
+        // A point, such as an earthquake's, is no part of an area.
+        area.shapes.retain(|shape| !shape.is_point());
+        area
+    }
+
+    fn warning(&mut self, info: Element, area: Info) -> Result<Info, FileError> {
+        let time = |name| info.child(name)?.map(Element::unix_s).transpose();
+        let [paragraphs, captions] = self.words(info)?;
+        let markup = paragraphs.iter().find_map(|it| words::markup_in(it)).map(String::from);
+        self.omissions.markup = self.omissions.markup.take().or(markup);
+        let event = words::joined(info.children("event").filter(|&it| !words::include(&paragraphs, it)));
         Ok(Info {
             language: info
-                .child("language")
+                .child("language")?
                 .map_or(DEFAULT_LANGUAGE.into(), |it| it.text().replace('_', "-")),
             paragraphs,
             captions,
+            event: event.join(" "),
+            flags: self.flags(info),
             effective_s: time("effective")?,
+            onset_s: time("onset")?.filter(|&at_s| at_s > self.sent_s + AT_ONCE_S),
             expires_s: time("expires")?,
             ..area
         })
-    };
-    alert.children("info").map(read).collect()
-}
-
-/// A text for each language tag, in the blocks' order. Words that several blocks share come once, with all their places.
-pub fn texts<'a>(infos: impl IntoIterator<Item = &'a Info>) -> Vec<(String, String)> {
-    let mut languages = Vec::<(&str, Vec<(&[String], Vec<&str>)>)>::new();
-    for Info { language, paragraphs, captions, .. } in infos {
-        let blocks = entry(&mut languages, language, is_one_language);
-        entry(blocks, paragraphs, PartialEq::eq).extend(captions.iter().map(String::as_str));
     }
-    let block = |(paragraphs, mut captions): (&'a [String], Vec<&'a str>)| {
-        let mut named = HashSet::new();
-        captions.retain(|&caption| named.insert(caption));
-        paragraphs.iter().map(String::as_str).chain(captions)
-    };
-    let text = |blocks: Vec<_>| Vec::from_iter(blocks.into_iter().flat_map(block)).join("\n\n");
-    languages.into_iter().map(|(language, blocks)| (language.to_owned(), text(blocks))).collect()
-}
 
-/// A reader is shown one text, so `en` and `en-US` must not be two.
-fn is_one_language(a: &str, b: &str) -> bool {
-    let adds_country = |tag: &str, bare: &str| {
-        tag.rsplit_once('-').is_some_and(|(start, end)| end.len() == 2 && start.eq_ignore_ascii_case(bare))
-    };
-    a.eq_ignore_ascii_case(b) || adds_country(a, b) || adds_country(b, a)
-}
-
-/// The list under this key, which is added at the end if it is new.
-fn entry<'m, 'k, K: ?Sized, V>(
-    map: &'m mut Vec<(&'k K, Vec<V>)>,
-    key: &'k K,
-    is_same: fn(&K, &K) -> bool,
-) -> &'m mut Vec<V> {
-    let place = map.iter().position(|(other, _)| is_same(other, key)).unwrap_or(map.len());
-    map.extend((place == map.len()).then(|| (key, Vec::new())));
-    &mut map[place].1
-}
-
-/// A block with nothing but its areas.
-fn areas(info: Element) -> Result<Info, FileError> {
-    let (mut places, mut codes, mut shapes, mut is_drawn) = (Vec::new(), Vec::new(), Vec::new(), true);
-    for area in info.children("area") {
-        let values = || area.children("geocode").filter_map(|code| code.child("value"));
-        places.extend(area.children("areaDesc").chain(values()).map(Element::text));
-        codes.extend(values().map(Element::text));
-        let before = shapes.len();
-        for shape in area.children("polygon").map(polygon).chain(area.children("circle").map(circle)) {
-            shapes.push(shape?);
+    fn flags(&mut self, info: Element) -> BTreeSet<Flag> {
+        let mut flags = BTreeSet::new();
+        for (name, choices) in CHOICES {
+            for element in info.children(name) {
+                match element.word(choices) {
+                    Ok(flag) => flags.extend(flag),
+                    Err(_) => _ = self.omissions.unheeded.insert(element.described()),
+                }
+            }
         }
-        is_drawn &= shapes.len() > before;
-    }
-    shapes.retain(|_| is_drawn);
-    Ok(Info { places, codes, shapes, ..Info::default() })
-}
-
-/// A block's words, and then the names of its areas.
-fn words(info: Element) -> Result<[Vec<String>; 2], FileError> {
-    let parameter = |wanted| {
-        let is_wanted =
-            |it: &Element| it.child("valueName").is_some_and(|name| name.text().eq_ignore_ascii_case(wanted));
-        info.children("parameter").find(is_wanted).and_then(|it| it.child("value"))
-    };
-    if let Some(text) = parameter(PHONE_TEXT) {
-        return Ok([paragraphs(text), Vec::new()]);
-    }
-    let title = info.child("headline").map_or_else(|| info.require("event"), Ok)?;
-    let parts =
-        [Some(title), parameter(SHORT_PHONE_TEXT), info.child("description"), info.child("instruction")];
-    let mut said = Vec::new();
-    // Tools copy one element into the next. Any other paragraph that comes twice is meant to.
-    for part in parts.into_iter().flatten().map(paragraphs) {
-        if part.starts_with(&said) {
-            said = part;
-        } else if !said.ends_with(&part) {
-            said.extend(part);
+        // A block that also orders people to act is the safer for being taken as a warning.
+        if [Flag::Evacuate, Flag::Shelter].iter().any(|it| flags.contains(it)) {
+            for (flag, part) in [(Flag::AllClear, "<responseType> AllClear"), (Flag::Past, "<urgency> Past")]
+            {
+                self.omissions.unheeded.extend(flags.remove(&flag).then(|| part.to_owned()));
+            }
         }
+        flags
     }
-    Ok([said, info.children("area").filter_map(|area| area.child("areaDesc")).flat_map(paragraphs).collect()])
-}
 
-/// Texts are often wrapped for a teleprinter, so only a blank line breaks one.
-fn paragraphs(part: Element) -> Vec<String> {
-    let text = part.text();
-    let lines = Vec::from_iter(text.lines().map(str::trim));
-    let words =
-        |lines: &[&str]| Vec::from_iter(lines.iter().flat_map(|line| line.split_whitespace())).join(" ");
-    lines.split(|line| line.is_empty()).filter(|lines| !lines.is_empty()).map(words).collect()
-}
-
-/// All its numbers, whether commas or spaces part them.
-fn numbers(element: Element) -> Option<Vec<f64>> {
-    let text = element.text();
-    let words = text.split(|c: char| c == ',' || c.is_whitespace()).filter(|word| !word.is_empty());
-    words.map(|word| word.parse().ok().filter(|number: &f64| number.is_finite())).collect()
-}
-
-fn is_on_earth(&[latitude, longitude]: &[f64; 2]) -> bool {
-    latitude.abs() <= 90.0 && longitude.abs() <= 180.0
-}
-
-fn polygon(element: Element) -> Result<Shape, FileError> {
-    // A third number in a point, or a decimal comma, would shift all the rest.
-    let has_pairs = |numbers: &Vec<f64>| numbers.len() == 2 * element.text().matches(',').count();
-    match numbers(element).filter(has_pairs).as_deref().map(<[f64]>::as_chunks) {
-        Some((corners, [])) if corners.len() >= 3 && corners.iter().all(is_on_earth) => {
-            Ok(Shape::Polygon(corners.to_vec()))
+    /// A block's words, and then the names of its areas.
+    fn words(&mut self, info: Element) -> Result<[Vec<String>; 2], FileError> {
+        let body = || BODY.into_iter().flat_map(|name| info.children(name));
+        let texts = |name| parameters(info, name).flat_map(|it| it.children("value"));
+        let captions = info.children("area").flat_map(|area| area.children("areaDesc"));
+        let for_phones = words::joined(texts(PHONE_TEXT));
+        if !for_phones.is_empty() {
+            let others = info.children("headline").chain(body()).chain(captions);
+            let lacking = others.filter(|&it| !words::include(&for_phones, it));
+            self.omissions.outdone.extend(lacking.map(|it| format!("<{}>", it.name())));
+            return Ok([for_phones, Vec::new()]);
         }
-        _ => Err(element.expected("three or more points such as 41.52,-70.67, latitude first")),
+        let title = if info.children("headline").next().is_some() { "headline" } else { "event" };
+        let said = words::joined(info.children(title).chain(texts(SHORT_PHONE_TEXT)).chain(body()));
+        if said.is_empty() {
+            return Err(info.error("<info> has no <event>"));
+        }
+        Ok([said, captions.flat_map(words::paragraphs).collect()])
     }
 }
 
-fn circle(element: Element) -> Result<Shape, FileError> {
-    match numbers(element).as_deref() {
-        Some(&[latitude, longitude, km]) if km >= 0.0 && is_on_earth(&[latitude, longitude]) => {
-            Ok(Shape::Circle { centre: [latitude, longitude], km })
-        }
-        _ => Err(element.expected("a point and a radius in km, such as 41.52,-70.67 5")),
-    }
+fn parameters<'a>(info: Element<'a>, name: &'a str) -> impl Iterator<Item = Element<'a>> {
+    info.children("parameter").filter(move |it| it.is_named(name))
 }

@@ -1,6 +1,6 @@
 //! CAP files as tools write them.
 
-use harbor_cap::{Info, Message, Shape};
+use harbor_cap::{Info, Message, Outlines, Shape};
 
 const FLOOD: &str = include_str!("flood.xml");
 
@@ -50,7 +50,7 @@ fn prefixes_envelopes_and_ways_of_saving_change_nothing() {
     for bytes in texts.map(String::into_bytes).into_iter().chain([utf16]) {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, bytes).unwrap();
-        assert_eq!(Message::load(file.path()), Message::parse(FLOOD));
+        assert_eq!(Message::load(file.path(), Outlines::Needed), Message::parse(FLOOD));
     }
 }
 
@@ -70,7 +70,8 @@ fn a_cancellation_names_what_it_cancels() {
 #[test]
 fn what_must_not_go_out_is_refused_with_its_line() {
     for (right, wrong, cause) in [
-        (">Actual<", ">Draft<", "Actual or Exercise or Test"),
+        (">Actual<", ">Draft<", "Actual or Exercise"),
+        (">Actual<", ">Test<", "disregard"),
         (">Public<", ">Restricted<", "must be Public"),
         (">Alert<", ">Ack<", "Alert or Update or Cancel"),
         ("18:30:00-05:00", "18:30:00", "with its zone"),
@@ -111,4 +112,106 @@ fn a_paragraph_that_comes_twice_is_kept_and_blocks_with_the_same_words_share_the
         ["Flood", "Leave", "A"],
     ];
     assert_eq!(text(&blocks), "Order|Leave|A|C|Lifted|Return|B|Flood|Leave|A");
+}
+
+fn first_text(text: &str) -> String {
+    harbor_cap::texts(&infos(text)).remove(0).1
+}
+
+#[test]
+fn an_element_in_no_namespace_or_another_versions_is_read() {
+    for space in ["", "urn:oasis:names:tc:emergency:cap:1.1"] {
+        for name in ["info", "instruction", "area"] {
+            let moved = FLOOD.replace(&format!("<{name}>"), &format!("<{name} xmlns='{space}'>"));
+            assert_eq!(Message::parse(&moved), Message::parse(FLOOD));
+        }
+    }
+}
+
+#[test]
+fn a_second_instruction_is_kept_and_a_second_time_that_differs_is_refused() {
+    let twice = FLOOD.replace("</instruction>", "</instruction><instruction>Take your pets.</instruction>");
+    assert!(first_text(&twice).contains("<on foot>.\n\nTake your pets."));
+    let twice = FLOOD.replace("</expires>", "</expires><expires>2027-03-15T18:30:00-05:00</expires>");
+    assert!(Message::parse(&twice).unwrap_err().cause.contains("two <expires>"));
+}
+
+#[test]
+fn tags_for_lines_and_styles_become_breaks_or_go_however_they_are_written() {
+    let with = |words| FLOOD.replace("<![CDATA[Go to the school <on foot>.]]>", words);
+    for words in [
+        "Open: A&lt;br/&gt;Closed: B",
+        "<![CDATA[<P class='a'><b>Open:</b>&nbsp;A</P><p>Closed: B</p>]]>",
+        "Open: A<br/>Closed: <em>B</em>",
+        "<![CDATA[<ul><li>Open: A<BR /><li>Closed: B</ul>]]>",
+    ] {
+        assert!(first_text(&with(words)).contains("turns.\n\nOpen: A\n\nClosed: B\n\nLower"), "{words}");
+    }
+    assert!(first_text(&with("a &lt;b or c&gt; 5")).contains("a <b or c> 5"));
+    let struck = Message::parse(&with("<s>Leave</s> Stay")).unwrap();
+    assert_eq!(struck.omissions.markup.as_deref(), Some("</s>"));
+}
+
+#[test]
+fn every_element_that_has_no_effect_is_noted() {
+    assert_eq!(Message::parse(FLOOD).unwrap().omissions.unheeded.len(), 0);
+    let parameter = "<parameter><valueName>VTEC</valueName><value>x</value></parameter>";
+    for (parent, elements) in [
+        (
+            "alert",
+            &[
+                "<restriction>x</restriction>",
+                "<addresses>x</addresses>",
+                "<note>x</note>",
+                "<references>a,b,c</references>",
+            ][..],
+        ),
+        ("alert", &["<instruction>x</instruction>", "<info xmlns='urn:other'>x</info>"]),
+        (
+            "info",
+            &[
+                "<web>x</web>",
+                "<resource><uri>x</uri></resource>",
+                parameter,
+                "<instructions>x</instructions>",
+            ],
+        ),
+        ("info", &["<responseType>Assess</responseType>", "<severity>Bad</severity>"]),
+        ("area", &["<altitude>0</altitude>", "<ceiling>20</ceiling>"]),
+    ] {
+        for element in elements {
+            let file = FLOOD.replacen(&format!("</{parent}>"), &format!("{element}</{parent}>"), 1);
+            let noted = Vec::from_iter(Message::parse(&file).unwrap().omissions.unheeded);
+            assert!(
+                noted.len() == 1 && noted[0].starts_with(element.split(['>', ' ']).next().unwrap()),
+                "{element}: {noted:?}"
+            );
+        }
+    }
+    let outdone = FLOOD.replace("<description/>", "<instruction>No conduzca.</instruction>");
+    assert!(Message::parse(&outdone).unwrap().omissions.outdone.contains("<instruction>"));
+    let cancel =
+        FLOOD.replace(">Alert<", ">Cancel<").replace("</scope>", "</scope><references>a,b,c</references>");
+    assert!(
+        Message::parse(&cancel).unwrap().omissions.unheeded.iter().any(|it| it.contains("Go to the school"))
+    );
+}
+
+#[test]
+fn a_sliver_among_outlines_refuses_nothing_and_no_outline_does_if_it_is_overruled() {
+    let sliver = FLOOD.replace("<polygon/>", "<polygon>41.5,-70.7 41.5,-70.7</polygon>");
+    assert!(Message::parse(&sliver).unwrap().omissions.sliver_line.is_some());
+    for broken in [sliver.replace("41.51,-70.68 1.5", ""), FLOOD.replace("41.50,-70.66", "north")] {
+        let read =
+            [Outlines::Needed, Outlines::Overruled].map(|it| Message::read(broken.as_bytes(), it).is_ok());
+        assert_eq!(read, [false, true]);
+    }
+}
+
+#[test]
+fn a_file_is_read_in_the_encoding_that_it_declares_unless_it_has_been_saved_as_utf_8() {
+    let declared = FLOOD.replace("UTF-8", "ISO-8859-1");
+    for bytes in [Vec::from_iter(declared.chars().map(|it| it as u8)), declared.into_bytes()] {
+        assert_eq!(Message::read(&bytes, Outlines::Needed), Message::parse(FLOOD));
+    }
 }

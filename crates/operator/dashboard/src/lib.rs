@@ -10,6 +10,7 @@ mod page;
 mod survey;
 mod watch;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
@@ -25,13 +26,17 @@ pub use watch::{Pass, Watch};
 
 const REDRAW_EVERY_MS: u32 = 2000;
 
-/// Port 0 takes any that is free.
-pub fn serve(watch: Watch, port: u16) -> anyhow::Result<Server> {
+/// Port 0 takes any that is free. `road_map` is a PMTiles file to draw the network on.
+pub fn serve(watch: Watch, port: u16, road_map: Option<&Path>) -> anyhow::Result<Server> {
+    let region = &watch.plan.region;
+    let places = region.nodes.iter().filter_map(|node| Some(region.origin?.at([node.x_km, node.y_km])));
+    road_map.map(|path| harbor_road_map::check(path, &Vec::from_iter(places))).transpose()?;
     let shell = frame::live(&watch.plan.region.name, REDRAW_EVERY_MS, maud::html! {});
     frame::serve(
         port,
         shell,
         Router::new().route("/scene", post(scene)).with_state(Arc::new(Mutex::new(watch))),
+        road_map.map(harbor_road_map::routes),
     )
 }
 

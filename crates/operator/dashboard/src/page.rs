@@ -3,7 +3,7 @@
 use harbor_draw::frame::Mood;
 use harbor_draw::parts::{card, gauge, tiles};
 use harbor_draw::{NodeLook, Row, Scene, frame, node_table, words};
-use harbor_health::Record;
+use harbor_health::{Record, Stage};
 use maud::{Markup, html};
 
 use crate::survey::{Sighting, State, Survey};
@@ -21,6 +21,7 @@ const NODES_NOTE: &str = "Every figure in a row is as old as its report. A late 
     radio is within 4%.";
 const BORDERS_NOTE: &str =
     "The bundles that wait to cross each border, or have no way to that county, as the nodes last reported.";
+const REMARKS_NOTE: &str = "What each node last reported. A truck carries copies, so its loss loses nothing.";
 const ATTENTION_NOTE: &str = "The most urgent first. A name leads to its node on the map.";
 
 /// `is_lost` if the gateway has stopped answering.
@@ -28,22 +29,24 @@ pub fn draw(survey: &Survey, is_lost: bool) -> String {
     let scene = scene(survey);
     let records = || survey.nodes.iter().filter_map(|node| node.record);
     let revoked = Vec::from_iter(survey.revoked());
-    let up = survey.nodes.iter().filter(|node| node.state >= State::Late).count();
+    let up = survey.nodes.iter().filter(|node| node.is_current()).count();
     let content = html! {
         p.note {
             @if let Some(source) = survey.source { "As " (source) " knows it." }
             @else { "The gateway that was asked has been revoked, and is not believed." }
             @if !revoked.is_empty() { " Revoked: " (revoked.join(", ")) "." }
         }
+        @if let Some(words) = survey.release_words() { p { (words) } }
         (tiles([
             ("Reporting", format!("{up} of {}", survey.nodes.len())),
             ("Unreachable or overdue", words::count(survey.count(State::Overdue) + survey.count(State::Unreachable))),
             ("Cut off", words::count(survey.count(State::CutOff))),
-            ("Old or no news", words::count(survey.count(State::Old) + survey.count(State::Unheard))),
+            ("Old or no news", words::count(survey.count(State::Old) + survey.unheard())),
             ("Bundles waiting", words::count(records().map(|record| record.waiting).sum())),
             ("Emergencies waiting", words::count(records().map(|record| record.emergencies).sum())),
         ]))
         div.attention { (attention(survey, &scene)) }
+        (remarks(survey, &scene))
         @if !survey.borders.is_empty() { (card("Borders", BORDERS_NOTE, borders(survey))) }
         (card("Map", MAP_NOTE, scene.draw()))
         (card("Nodes", NODES_NOTE, node_table(&scene, &HEADINGS, survey.nodes.iter().map(row))))
@@ -100,6 +103,18 @@ fn attention(survey: &Survey, scene: &Scene) -> Markup {
     html! { @if !body.0.is_empty() { (card("Needs attention", ATTENTION_NOTE, body)) } }
 }
 
+fn remarks(survey: &Survey, scene: &Scene) -> Markup {
+    let row = |it: &Sighting| {
+        let remarks = Some(it.remarks()).filter(|remarks| !remarks.is_empty())?;
+        Some(Row {
+            node: it.node,
+            cells: vec![html! { (it.age_words()) }, html! { span.prose { (remarks.join("; ")) } }],
+        })
+    };
+    let rows = Vec::from_iter(survey.nodes.iter().filter_map(row));
+    html! { @if !rows.is_empty() { (card("Under way", REMARKS_NOTE, node_table(scene, &["Heard", "What"], rows.into_iter()))) } }
+}
+
 fn borders(survey: &Survey) -> Markup {
     html! {
         table {
@@ -137,9 +152,9 @@ fn figures(record: &Record, has_latest_plan: bool) -> [Markup; 8] {
         html! { (words::count(record.emergencies)) },
         gauge(f64::from(record.duty_percent) / 100.0),
         gauge(f64::from(record.disk_percent) / 100.0),
-        html! { @if let Some(battery) = record.battery { (battery.percent) "%" @if battery.is_draining { ", draining" } } },
+        html! { @if let Some(battery) = record.battery { (harbor_status::battery_words(battery)) } },
         html! { @if record.uptime.is_zero() { "under 1 min" } @else { (words::span(record.uptime.as_secs_f64())) } },
         html! { @if has_latest_plan { "latest" } @else { span.bad { "another" } } },
-        html! { (major) "." (minor) "." (patch) },
+        html! { (major) "." (minor) "." (patch) @if record.notes.update.stage == Stage::Running { ", release " (record.notes.update.number) } },
     ]
 }

@@ -1,6 +1,7 @@
 //! What the gateways' answers say of each node and link of the plan.
 
 mod borders;
+mod releases;
 mod rollout;
 mod sighting;
 mod wiring;
@@ -63,6 +64,7 @@ impl<'a> Survey<'a> {
         for sighting in nodes.iter_mut().filter(|it| it.state <= State::Unreachable) {
             sighting.explain_silence(region, &is_live);
         }
+        releases::name_the_fallen(region, &mut nodes);
         for node in &rollout.still_trusted {
             nodes[node.index()].worries = vec!["the newest plan revokes it, but it is still trusted".into()];
         }
@@ -81,6 +83,11 @@ impl<'a> Survey<'a> {
 
     pub(crate) fn count(&self, state: State) -> u64 {
         self.nodes.iter().filter(|node| node.state == state).count() as u64
+    }
+
+    /// Those of which no gateway has had a report.
+    pub(crate) fn unheard(&self) -> u64 {
+        self.nodes.iter().filter(|node| node.state == State::Unheard && !node.is_witnessed).count() as u64
     }
 
     /// Whether another gateway may know more.
@@ -127,7 +134,8 @@ impl<'a> Survey<'a> {
             named("overdue", &|it| it.state == State::Overdue),
             named("unreachable", &|it| it.state == State::Unreachable),
             told(self.count(State::CutOff), "node", "cut off"),
-            told(self.count(State::Unheard), "node", "not heard"),
+            told(self.unheard(), "node", "not heard"),
+            told(self.count(State::Unheard) - self.unheard(), "node", "heard only by other gateways"),
             told(self.rollout.is_unpublished.into(), "plan", "not yet published"),
             told(self.rollout.still_trusted.len() as u64, "revoked node", "still trusted"),
             told(self.worried(), "node", "in trouble"),
@@ -138,6 +146,7 @@ impl<'a> Survey<'a> {
             told(self.count(State::Old), "node", "known only by old news"),
             told(self.count(State::Late), "node", "late"),
             told(self.count(State::BetweenWindows), "node", "between windows"),
+            told(self.count(State::Away), "vehicle", "away"),
             told(
                 self.borders.iter().filter(|it| it.is_silent()).count() as u64,
                 "border",
@@ -202,14 +211,17 @@ impl fmt::Display for Survey<'_> {
             printable(self.source.unwrap_or("nobody"))
         )?;
         self.rollout.notices.iter().try_for_each(|notice| writeln!(out, "{}", printable(notice)))?;
+        self.release_words().iter().try_for_each(|words| writeln!(out, "{}", printable(words)))?;
         let width = self.plan.region.nodes.iter().map(|node| node.name.chars().count()).max().unwrap_or(0);
         for sighting in &self.nodes {
             let name = printable(&self.plan.region.node(sighting.node).name);
             let waiting =
                 sighting.record.map_or(String::new(), |record| format!("{} waiting", record.waiting));
             let (state, age) = (sighting.state_words(), sighting.age_words());
-            let line =
-                format!("{name:<width$} {state:<11} {age:<24} {waiting:<14} {}", sighting.worries.join("; "));
+            let line = format!(
+                "{name:<width$} {state:<11} {age:<24} {waiting:<14} {}",
+                [sighting.worries.clone(), sighting.remarks()].concat().join("; ")
+            );
             writeln!(out, "{}", line.trim_end().replace(char::is_control, " "))?;
         }
         for link in &self.cut_links {

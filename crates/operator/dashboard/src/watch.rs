@@ -69,12 +69,17 @@ impl Watch {
         self.plan.serial
     }
 
+    /// Of that plan before any deputy added to it.
+    pub fn operators_serial(&self) -> u64 {
+        self.plan.operators_serial()
+    }
+
     pub fn survey(&self) -> Survey<'_> {
         Survey::of(&self.plan, &self.earlier, &self.answers)
     }
 
     /// It fails if no trusted gateway answers.
-    pub(crate) async fn refresh(&mut self) -> anyhow::Result<()> {
+    pub async fn refresh(&mut self) -> anyhow::Result<()> {
         self.read_plan_file();
         let usual = self.answers.iter().take(1).map(|answer| answer.address.clone()).collect();
         let answer = self.ask(usual).await.ok().and_then(|mut answers| answers.pop());

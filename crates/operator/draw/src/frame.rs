@@ -16,6 +16,7 @@ pub const STYLE: &str = concat!(include_str!("page.css"), include_str!("drawings
 /// It posts to `scene` with the token in the link's fragment, and takes over each element of the
 /// answer by its id. A button posts to its `value`.
 const SCRIPT: &str = include_str!("live.js");
+const UNDERLAY: &str = include_str!("underlay.js");
 
 /// A second line of defence behind the templates' escaping: nothing runs, and nothing is fetched.
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -52,15 +53,17 @@ pub fn live(title: &str, redraw_every_ms: u32, buttons: Markup) -> String {
 }
 
 /// Serves a [`live`] page on localhost, and `guarded` only to that page, opened by its link. Among those routes,
-/// `/scene` must answer a POST with a [`scene`].
-pub fn serve(port: u16, page: String, guarded: Router) -> anyhow::Result<Server> {
+/// `/scene` must answer a POST with a [`scene`]. `road_map` serves `map.pmtiles` and `roads.js`, for beneath its map.
+pub fn serve(port: u16, page: String, guarded: Router, road_map: Option<Router>) -> anyhow::Result<Server> {
+    let script = [SCRIPT, if road_map.is_some() { UNDERLAY } else { "" }].concat();
     Server::start(port, |guard| {
         guarded
             .route_layer(middleware::from_fn_with_state(guard, admit))
+            .merge(road_map.unwrap_or_default())
             .route("/", get(Html(page)))
             .route("/favicon.ico", get(StatusCode::NO_CONTENT))
             .route("/style.css", get(([(CONTENT_TYPE, "text/css")], STYLE)))
-            .route("/live.js", get(([(CONTENT_TYPE, "text/javascript")], SCRIPT)))
+            .route("/live.js", get(([(CONTENT_TYPE, "text/javascript")], script)))
     })
 }
 

@@ -1,7 +1,7 @@
 //! Each kind of channel gets a shape that can be seen.
 
 use harbor_draw::Scene;
-use harbor_region::{Districts, NodeId, Region};
+use harbor_region::{Districts, Link, LinkId, Medium, NodeId, Region};
 
 /// Two towns 40 km apart, each with a gateway and a radio node, and these channels.
 fn region(channels: &[(&str, &str)]) -> Region {
@@ -47,4 +47,14 @@ fn one_frequency_for_all_joins_only_those_in_range() {
     let region = region(&[("all", "range_km = 6\nmembers = ['a', 'a1', 'b', 'b1']")]);
     let map = Scene::of(&region).draw().into_string();
     assert_eq!((map.matches("<polyline class=\"spoke\"").count(), map.matches("<polygon").count()), (2, 0));
+}
+
+#[test]
+fn a_cut_link_is_drawn_over_a_trunk_beside_it() {
+    let mut region = region(&[("west", "members = ['a', 'a1']"), ("over", "members = ['a', 'b']")]);
+    region.links.push(Link::usual("glass".into(), [NodeId(0), NodeId(2)], Medium::Fiber));
+    let map = Scene { cut_links: [LinkId(0)].into(), ..Scene::of(&region) }.draw().into_string();
+    let places =
+        ["<title>over:", "class=\"clearing\"", "<title>glass: fiber, cut"].map(|part| map.find(part));
+    assert!(places[0].is_some() && places.is_sorted(), "{map}");
 }

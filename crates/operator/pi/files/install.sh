@@ -6,6 +6,7 @@ cd "$(dirname "$0")"
 packages='@PACKAGES@'
 units='@UNITS@'
 buses='@BUSES@'
+uarts='@UARTS@'
 country='@COUNTRY@'
 needed_address='@NEEDED_ADDRESS@'
 profile=etc/NetworkManager/system-connections/harbor-links.nmconnection
@@ -29,6 +30,10 @@ if [ -f node/node.key ] && [ -s "$home/node.key" ] && [ "${1:-}" != --replace ] 
     [ "$(identity node/node.key)" != "$(identity "$home/node.key")" ]; then
     fail "This machine has the key of another node or region ($(grep '^node ' "$home/node.key")). To give it this kit's in place of that, add --replace."
 fi
+model=$(tr -d '\0' 2>/dev/null </proc/device-tree/model || true)
+for uart in $uarts; do
+    sh check-uart.sh "$model" "$uart" "$(readlink -f /dev/serial0)"
+done
 # A copy from a USB stick has lost its permissions.
 install -m 755 harbor /usr/local/bin/harbor.new
 if ! /usr/local/bin/harbor.new --version >/dev/null 2>&1; then
@@ -89,6 +94,9 @@ if [ -n "$country" ]; then
     if command -v raspi-config >/dev/null; then
         raspi-config nonint do_wifi_country "$country" || echo "raspi-config could not set the Wi-Fi country to $country."
     fi
+    # With its usual firmware, the Wi-Fi chip of a Pi 3B+, 4 or 5 has memory for only 7 to 10 phones.
+    minimal=$(update-alternatives --list cyfmac43455-sdio.bin 2>/dev/null | grep -m1 -e -minimal || true)
+    if [ -n "$minimal" ]; then update-alternatives --quiet --set cyfmac43455-sdio.bin "$minimal"; fi
     # Until it is told otherwise, NetworkManager blocks Wi-Fi again at each start.
     state=/var/lib/NetworkManager/NetworkManager.state
     if ! nmcli radio wifi on 2>/dev/null && [ -f "$state" ]; then

@@ -8,13 +8,25 @@ use anyhow::{Context, ensure};
 use crate::lan::{SHARED, check_interface};
 
 /// The length of the prefix that `harbor-lan.service` gives the phones' network.
-const PHONES_PREFIX_BITS: u32 = 20;
+const PHONES_PREFIX_BITS: u32 = 18;
 
 /// An address and the length of its network's prefix, as in `10.20.0.5/24` or `fd20::5/64`.
 #[derive(Clone, Copy, Debug)]
 pub struct Cidr {
     pub ip: IpAddr,
     prefix_bits: u32,
+}
+
+impl Cidr {
+    /// Another machine's address in the same network.
+    pub fn neighbour(self, ip: IpAddr) -> Option<Self> {
+        let common_bits = match (self.ip, ip) {
+            (IpAddr::V4(ours), IpAddr::V4(theirs)) => (ours.to_bits() ^ theirs.to_bits()).leading_zeros(),
+            (IpAddr::V6(ours), IpAddr::V6(theirs)) => (ours.to_bits() ^ theirs.to_bits()).leading_zeros(),
+            _ => 0,
+        };
+        (common_bits >= self.prefix_bits).then_some(Self { ip, ..self })
+    }
 }
 
 impl FromStr for Cidr {

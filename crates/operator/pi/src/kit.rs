@@ -20,7 +20,8 @@ const KEY_FILE: &str = "node.key";
 const KEY_LINE_FILE: &str = "needs-key";
 const NODE_UNIT: &str = "harbor-node.service";
 const SCRIPT: &str = "install.sh";
-/// The names that Raspberry Pi OS gives the serial port on its header.
+const UART_SCRIPT: &str = "check-uart.sh";
+/// The names that Raspberry Pi OS gives the serial port on its header. Which is right depends on the board.
 const HEADER_UARTS: [&str; 3] = ["/dev/serial0", "/dev/ttyAMA0", "/dev/ttyS0"];
 
 pub struct Kit {
@@ -92,7 +93,8 @@ impl Kit {
         ensure!(is_empty || is_kit, "{} holds other files; name a new folder", folder.display());
         let _ = fs::remove_dir_all(folder.join("etc"));
         // An earlier kit's program may be an earlier release's.
-        let _ = ["poster.html", "handout.html", "harbor"].map(|name| fs::remove_file(folder.join(name)));
+        let _ = ["poster.html", "handout.html", "harbor", UART_SCRIPT]
+            .map(|name| fs::remove_file(folder.join(name)));
         harbor_lasting::remove(&if self.has_key() { folder.join(KEY_LINE_FILE) } else { key_file })?;
         for (name, bytes) in files {
             let (path, mode) =
@@ -153,6 +155,8 @@ impl Kit {
             ("etc/systemd/system.conf.d/harbor.conf", include_str!("../files/watchdog.conf")),
             ("etc/systemd/journald.conf.d/harbor.conf", include_str!("../files/journal.conf")),
         ];
+        let uarts = Vec::from_iter(self.config.modem.values().filter_map(|modem| header_uart(&modem.port)));
+        templates.extend(uarts.first().map(|_| (UART_SCRIPT, include_str!("../files/check-uart.sh"))));
         let mut blanks = Vec::new();
         if let Some(lan) = lan {
             lan.check()?;
@@ -174,6 +178,7 @@ impl Kit {
         let script_blanks = [
             ("@UNITS@", Vec::from_iter(units.chain([NODE_UNIT])).join(" ")),
             ("@PACKAGES@", lan.map_or("", Lan::packages).into()),
+            ("@UARTS@", uarts.join(" ")),
             ("@BUSES@", Vec::from_iter(self.buses()).join(" ")),
             (
                 "@COUNTRY@",
@@ -194,11 +199,14 @@ impl Kit {
     fn buses(&self) -> BTreeSet<&'static str> {
         let bus = |port: &Port| match port {
             Port::Hat(_) | Port::Spi(_) => Some("SPI"),
-            Port::Serial { device, .. } if HEADER_UARTS.contains(&&**device) => Some("UART"),
-            Port::Serial { .. } | Port::Tcp(_) => None,
+            _ => header_uart(port).map(|_| "UART"),
         };
         self.config.modem.values().filter_map(|modem| bus(&modem.port)).collect()
     }
+}
+
+fn header_uart(port: &Port) -> Option<&'static str> {
+    HEADER_UARTS.into_iter().find(|name| matches!(port, Port::Serial { device, .. } if device == name))
 }
 
 /// With no key file, only the folder's name says whose it is.

@@ -4,6 +4,7 @@ mod counties;
 mod node_folders;
 mod node_keys;
 mod overruling;
+mod recovery;
 mod replacement;
 mod revocations;
 
@@ -15,7 +16,9 @@ use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
 use harbor_region::{OperatorId, OperatorKey, Plan, Region, Role};
 
+pub use self::node_folders::{install_key, install_plan};
 pub use self::overruling::Overruled;
+pub use self::recovery::read_plan;
 pub use self::replacement::{Replaced, Replacement};
 use crate::configure::PLAN_FILE;
 
@@ -288,7 +291,7 @@ fn first_moved(old: &Region, new: &Region) -> Option<String> {
     link.or(channel.map(|(_, channel)| format!("channel {} or a member of it", quoted(&channel.name))))
 }
 
-fn fresh_secret() -> anyhow::Result<[u8; 32]> {
+pub fn fresh_secret() -> anyhow::Result<[u8; 32]> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(anyhow::Error::msg).context("the system has no randomness")?;
     Ok(secret)

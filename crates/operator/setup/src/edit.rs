@@ -1,5 +1,7 @@
 //! Changes the region file itself, and keeps its comments and layout.
 
+mod notice_posters;
+mod post_offices;
 mod treaties;
 
 use std::fs;
@@ -9,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use harbor_client::PrintedCard;
 use harbor_region::input::{self, Names, quoted, same_word};
-use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, OperatorId, Plan, Region};
+use harbor_region::{Alerter, Deputy, Desk, LARGEST_REGION_MIB, OperatorId, Plan, Position, Region, Survey};
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, Value};
 
 pub struct RegionFile<'a> {
@@ -78,6 +80,60 @@ impl<'a> RegionFile<'a> {
         let is_unused = self.region.alerters.iter().all(|other| other.key != gone.key);
         self.set_revoked("revoked_alerters", &gone.key_text(), is_unused);
         Ok(self.holders_of(&gone.key))
+    }
+
+    /// A deputy of this name gets the new key, which voids the old one.
+    pub fn set_deputy(&mut self, deputy: &Deputy) -> anyhow::Result<()> {
+        let old = Names::of("deputy", self.region.deputies.iter().map(|it| &*it.name)).get(&deputy.name);
+        let table = self.table("deputy", old, &deputy.name)?;
+        put(table, "key", deputy.key_text());
+        put(table, "until_s", i64::try_from(deputy.until_s)?);
+        Ok(())
+    }
+
+    pub fn release_key(&self) -> Option<[u8; 32]> {
+        self.region.releases.key
+    }
+
+    pub fn set_release_key(&mut self, key: &[u8; 32]) {
+        put(&mut self.document, "release_key", harbor_region::Releases::key_text(key));
+    }
+
+    /// Lists the nodes and links that deputies have added to this plan, unless the file has them. Returns the links' names.
+    pub fn take_in_additions(&mut self, plan: &Plan) -> anyhow::Result<Vec<String>> {
+        let (theirs, mut taken) = (Survey::of_plan(plan).to_toml().parse::<DocumentMut>()?, Vec::new());
+        let is_on_earth =
+            Survey::parse(&self.document.to_string())?.positions.len() == self.region.nodes.len();
+        for (link, _) in plan.additions() {
+            for end in [link.a, link.b] {
+                let node = plan.region.node(end);
+                if let Some(ours) = self.region.nodes.get(end.index()) {
+                    ensure!(
+                        ours.name == node.name,
+                        "a deputy has added {} in the place of your node {}; move yours to the end of the list, by hand",
+                        quoted(&node.name),
+                        quoted(&ours.name)
+                    );
+                    continue;
+                }
+                let mut table = copy_of(&theirs, "node", &node.name)?;
+                if let Some(origin) = plan.region.origin.filter(|_| is_on_earth) {
+                    let Position { latitude, longitude } = origin.at([node.x_km, node.y_km]).rounded();
+                    table.retain(|key, _| !key.ends_with("_km"));
+                    table.extend([("latitude", latitude), ("longitude", longitude)]);
+                } else {
+                    table.retain(|key, _| !["latitude", "longitude"].contains(&key));
+                    table.extend([("x_km", node.x_km), ("y_km", node.y_km)]);
+                }
+                self.tables("node").push(table);
+                self.region.nodes.push(node.clone());
+            }
+            if self.region.links.iter().all(|ours| ours.name != link.name) {
+                self.tables("link").push(copy_of(&theirs, "link", &link.name)?);
+                taken.push(link.name.clone());
+            }
+        }
+        Ok(taken)
     }
 
     pub fn revoke(&mut self, name: &str) -> anyhow::Result<()> {
@@ -178,6 +234,13 @@ impl<'a> RegionFile<'a> {
     fn tables(&mut self, key: &str) -> &mut ArrayOfTables {
         tables_in(&mut self.document, key)
     }
+}
+
+fn copy_of(document: &DocumentMut, list: &str, name: &str) -> anyhow::Result<Table> {
+    let mut tables = document.get(list).and_then(Item::as_array_of_tables).into_iter().flatten();
+    let table = tables.find(|table| table.get("name").and_then(Item::as_str) == Some(name));
+    let table = table.with_context(|| format!("the plan has no {list} {}", quoted(name)))?;
+    Ok(table.iter().map(|(key, item)| (key, item.clone())).collect())
 }
 
 /// A list that was typed inline, or as a lone table, is rewritten in the usual form.

@@ -100,6 +100,41 @@ impl Graph {
         standing.filter(|node| !staffed.contains(&group_of[node.index()])).collect()
     }
 
+    /// By node: those that reach a desk only through it, in the file's order. One search in depth from the desks finds all.
+    fn dependents(&self) -> Vec<Vec<NodeId>> {
+        let mut dependents = vec![Vec::new(); self.parts.node_count()];
+        // By vertex: its place in the order, from 1, and the earliest that those below it touch. Desks touch 0.
+        let (mut places, mut earliest, mut order) =
+            (vec![0; dependents.len()], vec![0; dependents.len()], Vec::new());
+        let mut is_served = vec![false; dependents.len()];
+        self.served.iter().for_each(|node| is_served[node.index()] = true);
+        let mut path = vec![(None, Vec::from_iter(self.desks.iter().map(|&desk| vertex(desk))))];
+        while let Some((here, untried)) = path.last_mut() {
+            let here: Option<usize> = *here;
+            if let Some(next) = untried.pop().map(NodeIndex::index) {
+                if places[next] == 0 {
+                    order.push(next);
+                    places[next] = order.len();
+                    let is_desk = matches!(self.parts[NodeIndex::new(next)], Part::Node(it) if self.desks.contains(&it));
+                    earliest[next] = if is_desk { 0 } else { order.len() };
+                    path.push((Some(next), self.parts.neighbors(NodeIndex::new(next)).collect()));
+                } else if let Some(here) = here {
+                    earliest[here] = earliest[here].min(places[next]);
+                }
+                continue;
+            }
+            path.pop();
+            let Some((here, above)) = here.zip(path.last().and_then(|it| it.0)) else { continue };
+            earliest[above] = earliest[above].min(earliest[here]);
+            if earliest[here] >= places[above] && matches!(self.parts[NodeIndex::new(above)], Part::Node(_)) {
+                let below = order[places[here] - 1..].iter().filter(|&&it| is_served[it]);
+                dependents[above].extend(below.map(|&it| NodeId::at(it)));
+            }
+        }
+        dependents.iter_mut().for_each(|nodes| nodes.sort_unstable());
+        dependents
+    }
+
     /// The nodes and links whose failure alone splits the graph, in the file's order.
     pub fn weak_spots(&self) -> Vec<Part> {
         let parts = articulation_points(&self.parts).into_iter().map(|vertex| self.parts[vertex]);
@@ -118,6 +153,14 @@ pub struct Isolation {
 }
 
 impl Isolation {
+    /// The other nodes that reach no desk once these are gone, in the file's order.
+    pub fn without(region: &Region, desks: &[NodeId], gone: &[NodeId]) -> Vec<NodeId> {
+        let mut region = region.clone();
+        gone.iter().for_each(|node| region.nodes[node.index()].revoked = true);
+        let graph = Graph::of(&region, desks, false);
+        if graph.desks.is_empty() && !desks.is_empty() { graph.served } else { graph.deskless(None) }
+    }
+
     pub fn of(region: &Region, desks: &[NodeId]) -> Self {
         let graph = Graph::of(region, desks, false);
         let always = graph.deskless(None);
@@ -125,7 +168,11 @@ impl Isolation {
             Part::Node(node) => Some(node),
             _ => None,
         });
-        let lost = |node| (node, without(graph.deskless(Some(Part::Node(node))), &always));
+        let dependents = (!graph.desks.is_empty()).then(|| graph.dependents());
+        let lost = |node: NodeId| match &dependents {
+            Some(dependents) => (node, dependents[node.index()].clone()),
+            None => (node, without(graph.deskless(Some(Part::Node(node))), &always)),
+        };
         Self { by_loss: spots.chain(desks.iter().copied()).map(lost).collect(), always }
     }
 }
@@ -145,4 +192,35 @@ pub(crate) fn without(mut nodes: Vec<NodeId>, others: &[NodeId]) -> Vec<NodeId> 
 
 fn vertex(node: NodeId) -> NodeIndex {
     NodeIndex::new(node.index())
+}
+
+#[cfg(test)]
+mod tests {
+    use harbor_region::Link;
+
+    use super::*;
+
+    #[test]
+    fn one_search_finds_whom_each_loss_cuts_off() {
+        let node = |n| {
+            format!("[[node]]\nname = 'n{n}'\nkind = 'gateway'\nx_km = {n}.0\ny_km = 0.0\nstorage_mib = 16\n")
+        };
+        let mut region =
+            Region::parse(&format!("name = 'r'\n{}", String::from_iter((0..6).map(node)))).unwrap();
+        let pairs = Vec::from_iter((0..6).flat_map(|a| (0..a).map(move |b| [a, b].map(NodeId::at))));
+        // Every seventh of all maps of six nodes.
+        for map in (0..1 << pairs.len()).step_by(7) {
+            let chosen = pairs.iter().enumerate().filter(|(bit, _)| map >> bit & 1 == 1);
+            region.links = chosen.map(|(_, &ends)| Link::usual(String::new(), ends, Medium::Wifi)).collect();
+            let graph = Graph::of(&region, &[2, 4].map(NodeId::at)[..1 + map % 2], false);
+            let (always, dependents) = (graph.deskless(None), graph.dependents());
+            for node in region.node_ids() {
+                assert_eq!(
+                    dependents[node.index()],
+                    without(graph.deskless(Some(Part::Node(node))), &always),
+                    "{map}"
+                );
+            }
+        }
+    }
 }

@@ -31,14 +31,8 @@ pub(crate) fn overlap(a: &Tuning, b: &Tuning) -> bool {
 
 /// A member of each channel, if any two are near enough to hear each other.
 pub(crate) fn in_earshot(region: &Region, channels: [&Channel; 2]) -> Option<[NodeId; 2]> {
-    let reach_km = reach_km(region, channels[0]).max(reach_km(region, channels[1]));
+    let reach_km = region.reach_km(channels[0]).max(region.reach_km(channels[1]));
     pairs(region, channels).find(|&[a, b]| region.distance_km(a, b) <= reach_km)
-}
-
-/// With no range stated, a channel carries at least as far as its members are apart.
-pub fn reach_km(region: &Region, channel: &Channel) -> f64 {
-    let widest_km = || pairs(region, [channel; 2]).map(|[a, b]| region.distance_km(a, b)).fold(0.0, f64::max);
-    channel.range_km.unwrap_or_else(widest_km)
 }
 
 fn pairs<'a>(region: &'a Region, [a, b]: [&'a Channel; 2]) -> impl Iterator<Item = [NodeId; 2]> {
@@ -68,7 +62,7 @@ pub fn on_free_frequency(region: &Region, mut channel: Channel, antenna: Antenna
         .filter(|(tuning, _)| !taken.iter().any(|other| overlap(tuning, other)))
         .min_by_key(|(tuning, _)| band.part_for(tuning).is_some_and(|it| in_use.contains(&it.whole())))?;
     channel.range_km = channel.range_km.map(|km| to_ten_metres(km * range_scale(&tuning, &like)));
-    (channel.radio.tuning, channel.duty) = (Some(tuning), duty);
+    (channel.radio.tuning, channel.radio.sides, channel.duty) = (Some(tuning), None, duty);
     Some(channel)
 }
 

@@ -19,7 +19,7 @@ const EU866_KHZ: [u32; 4] = [867_500, 866_900, 866_300, 865_700];
 const US915_STEP_MHZ: u32 = 11;
 const US915_CHANNELS: u32 = 25;
 /// The most that an SX1262 gives.
-const MOST_DBM: u8 = 22;
+pub(crate) const MOST_DBM: u8 = 22;
 /// Over rough ground a signal falls with about this power of the distance. In free space it is 2.
 const PATH_LOSS_EXPONENT: f64 = 3.5;
 /// What each step of the spreading factor adds to a receiver's sensitivity.
@@ -303,7 +303,7 @@ impl Spectrum {
     }
 }
 
-fn guarded(tuning: &Tuning) -> Tuning {
+pub(crate) fn guarded(tuning: &Tuning) -> Tuning {
     Tuning { bandwidth_hz: (GUARDED_WIDTH * f64::from(tuning.bandwidth_hz)) as u32, ..*tuning }
 }
 

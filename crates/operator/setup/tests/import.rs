@@ -193,10 +193,7 @@ fn heights_and_ranges_are_read_in_their_own_units_and_survive_geojson() {
         a,50,8,100,200,,yes\nb,50.1,8,,\"1,200 m\",10\nc,50.2,8,12.5m,150,2 km\n";
     let read = survey("csv", list);
     let stated = read.premises.iter().map(|site| (site.height_m, site.range_km));
-    assert_eq!(
-        Vec::from_iter(stated),
-        [(Some(30.48), None), (Some(1010.0), Some(16.093)), (Some(12.5), Some(2.0))]
-    );
+    assert_eq!(Vec::from_iter(stated), [(Some(30.48), None), (None, Some(16.093)), (Some(12.5), Some(2.0))]);
     assert_eq!(survey("geojson", to_geojson(&read, None).unwrap()), read);
     assert!(
         imported("csv", list.replace("12.5m", "tall"), &OPTIONS)
@@ -217,14 +214,40 @@ fn every_row_at_fault_is_named() {
 }
 
 #[test]
-fn a_site_with_no_elevation_is_level_with_the_others() {
-    for unknown in ["", "N/A", "0"] {
-        let elevations = ["1601", unknown, unknown, "1704", unknown, unknown, "1598"].into_iter().enumerate();
-        let rows = String::from_iter(
-            elevations.map(|(number, metres)| format!("s{number},47.{number},9,{metres}\n")),
-        );
-        let premises = survey("csv", format!("name,lat,lon,altitude\n{rows}")).premises;
-        assert_eq!(Vec::from_iter(premises.iter().filter_map(|site| site.height_m)), [113.0]);
+fn the_height_of_the_ground_makes_no_mast() {
+    let list = "name,lat,lon,mast height,elevation\na,47.1,9,20,650\nb,47.2,9,,655\nvalley,47.3,9,9,790\n";
+    let read = imported("csv", list, &OPTIONS).unwrap();
+    let heights = Vec::from_iter(read.survey.premises.iter().map(|site| site.height_m));
+    assert_eq!(heights, [Some(20.0), None, Some(9.0)]);
+    assert!(read.notes.iter().any(|note| note.starts_with("\"elevation\" is not used")));
+}
+
+#[test]
+fn no_table_of_sites_is_passed_over_in_silence() {
+    let table = |name, separator| format!("Name,Lat,Lon\n{name},53.90,-4.30\n\n").replace(',', separator);
+    for [upper, lower] in [[";", ","], [",", ";"], ["\t", ";"]] {
+        let both = table("School", upper) + &table("Refuge", lower);
+        assert_eq!(survey("csv", &both).region.nodes.len(), 2, "{both}");
+        let faulty = format!("{both}Mill{lower}north{lower}-4.3\n");
+        assert_eq!(imported("csv", faulty, &OPTIONS).err().unwrap().line, Some(7));
+    }
+    let headless = format!("Sites of 2026\nSchool; 53,91; -4,29\n{}", table("Refuge", ","));
+    let mut notes = imported("csv", headless, &OPTIONS).unwrap().notes;
+    notes.retain(|note| note.contains("above the header"));
+    assert!(notes.len() == 1 && notes[0].contains("School"), "{notes:?}");
+}
+
+#[test]
+fn only_a_relay_that_is_dialled_may_be_far_away() {
+    let (cloud, town) =
+        ("Cloud,45.8,-119.7,relay,relay.example.org,Hall\n", "Hall,35.6,-82.6,,,\nFarm,35.6,-82.5,,,\n");
+    for rows in [[cloud, town], [town, cloud]] {
+        let list = format!("name,lat,lon,kind,host,satellite to\n{}", rows.concat());
+        let region = survey("csv", &list).region;
+        let farm = region.node(region.find_node("Farm").unwrap());
+        assert!((farm.x_km - 9.06).hypot(farm.y_km) < 0.1, "the grid is the town's: {farm:?}");
+        let error = imported("csv", list.replace(",relay,", ",gateway,"), &OPTIONS).err().unwrap();
+        assert!(error.cause.contains("minus sign"), "{error}");
     }
 }
 

@@ -64,3 +64,54 @@ fn europes_further_channels_need_adaptive_power_and_their_full_duty_an_access_po
     assert!(errors(adapts, &[(866_300, 22, 0.02), (866_900, 22, 0.02)]).contains("add up to 0.04"));
     assert!(errors(serves, &[(866_300, 22, 0.1), (866_900, 22, 0.1)]).contains("865 to 868"));
 }
+
+#[test]
+fn a_plain_kiss_modem_is_refused_where_the_law_limits_duty_unless_the_operator_accepts_it() {
+    let audited = |top: &str, dialect: &str, channel: &str| {
+        let node = |name| {
+            format!(
+                "[[node]]\nname = '{name}'\nkind = 'radio'\nstorage_mib = 9\n\
+                 modem = [{{ channel = 'air', device = '/dev/ttyUSB0', dialect = '{dialect}' }}]\n"
+            )
+        };
+        let text = format!(
+            "{top}\n{}{}[[channel]]\nname = 'air'\nrate_bps = 1200\nframe_bytes = 200\noverhead_ms = 260\nloss = 0.05\n\
+             duty = 0.1\nmembers = ['quay', 'hall']\n{channel}",
+            node("quay"),
+            node("hall")
+        );
+        let found = audit(&Survey::parse(&text).expect("a well-formed region"));
+        [found.errors, found.warnings]
+            .map(|said| said.concat().contains("a plain KISS modem can pass its duty"))
+    };
+    assert_eq!(audited("band = 'eu868'", "kiss", ""), [true, false]);
+    assert_eq!(audited("band = 'eu868'", "kiss", "modem = 'kiss'"), [true, false]);
+    assert_eq!(audited("", "kiss", ""), [false, true]);
+    assert_eq!(audited("band = 'eu868'", "kiss", "band = 'other'"), [false, false]);
+    assert_eq!(audited("band = 'eu868'", "kiss-ackmode", ""), [false, false]);
+    assert_eq!(audited("band = 'eu868'", "direwolf", "modem = 'direwolf'"), [false, false]);
+}
+
+#[test]
+fn side_frequencies_are_held_to_a_sites_antenna_and_share_its_duty() {
+    let errors = |side_dbm: u8, side_duty: f64| {
+        let channel = |name, hz, sides: &str| {
+            format!(
+                "[[channel]]\nname = '{name}'\nmembers = ['a']\nmodem = 'sx1262'\nfrequency_hz = {hz}\nbandwidth_hz = 125_000\n\
+                 spreading_factor = 8\ncoding_rate = 5\npower_dbm = 9\nduty = 0.005\n{sides}\n"
+            )
+        };
+        let sides = format!(
+            "side_frequencies_hz = [866_000_000]\nside_power_dbm = {side_dbm}\nside_duty = {side_duty}"
+        );
+        let text = format!(
+            "band = 'eu868'\nantenna_dbi = 5.15\nnode = [{{ name = 'a', kind = 'radio', storage_mib = 9 }}]\n{}{}",
+            channel("town", 869_525_000, &sides),
+            channel("trunk", 867_800_000, "")
+        );
+        audit(&Survey::parse(&text).unwrap()).errors.concat()
+    };
+    assert_eq!(errors(11, 0.005), "");
+    assert!(errors(12, 0.005).contains("\"side_power_dbm\" must be at most 11"));
+    assert!(errors(11, 0.01).contains("\"town\" (its side frequencies), \"trunk\" add up to 0.015"));
+}

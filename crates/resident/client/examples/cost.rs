@@ -33,9 +33,15 @@ fn serve(pair: &mut [Client; 2]) -> Result<(), Error> {
                     ToNode::AskOutlook(to_home) => ToApp::Outlook { to_home, outlook: Outlook::Fast },
                     ToNode::Submit(submit) => {
                         let (id, envelope) = (submit.envelope.id(), submit.envelope);
-                        let delivery = Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false };
+                        let delivery = Delivery {
+                            number: 0,
+                            envelope,
+                            age: Duration::ZERO,
+                            counting: harbor_bundle::Counting::Broken,
+                            urgent: false,
+                        };
                         pair[1 - side].handle_packet(NOW, ToApp::Deliver(delivery))?;
-                        ToApp::Saved(id)
+                        ToApp::Saved { id, machines: 2 }
                     }
                     _ => continue,
                 };

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use harbor_bundle::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckIn, Part, Role};
+use crate::{CheckIn, Part, Repeat, Tagged};
 
 /// More than any app puts in one body.
-const MOST_PARTS: usize = 8;
+const MOST_PARTS: usize = 16;
 
 /// A message's bytes in packed form. Packing and unpacking are pure, and cost far more than sealing,
 /// so a driver may do them on any thread.
@@ -68,18 +68,20 @@ impl Body {
         Ok(self.split()?.0)
     }
 
+    /// The first sound part of that kind.
+    pub fn find<T: Tagged>(&self) -> Option<T> {
+        self.parts().ok()?.iter().find_map(Part::read)
+    }
+
     pub fn check_in(&self) -> Option<CheckIn> {
         self.parts().ok()?.into_iter().find_map(|it| if let Part::CheckIn(it) = it { Some(it) } else { None })
     }
 
-    /// Any other body is returned as it is.
-    pub fn in_role(self, role: Role) -> Self {
-        let part = self.check_in().map(Part::CheckIn);
-        std::iter::repeat_n(part, role as usize).flatten().fold(self, Self::with)
-    }
-
-    pub fn role(&self) -> Role {
-        Role::of(&self.parts().unwrap_or_default())
+    /// Whether it starts, ends or repeats a word that stands in Family.
+    pub fn is_tiding(&self) -> bool {
+        let is_it =
+            |it: &Part| matches!(it, Part::CheckIn(_) | Part::NeedEnded) || it.read::<Repeat>().is_some();
+        self.class == Class::Emergency || self.parts().is_ok_and(|parts| parts.iter().any(is_it))
     }
 
     pub fn has_words(&self) -> bool {

@@ -32,6 +32,54 @@ pub struct Spot {
     pub north_m: i32,
 }
 
+/// What a caller may say of her need with one tap. All but the first can wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    Life,
+    Medicine,
+    Supplies,
+    Transport,
+    Information,
+}
+
+/// A word's place in a desk's queue, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rank {
+    Life,
+    Usual,
+    Lesser,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CrewStep {
+    Sent,
+    OnTheWay,
+    Done,
+}
+
+/// What a dispatcher has done with a call, besides replying. Its caller is told only of marks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Act {
+    Marked(Mark),
+    Ranked(Rank),
+    Noted(String),
+    /// With the dispatcher's name for the crew.
+    Crew(CrewStep, String),
+}
+
+/// Of a note, or a crew's name.
+pub const LONGEST_NOTE_BYTES: usize = 400;
+
+/// How a call was made, besides its draft.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Press {
+    pub need: Option<Need>,
+    /// Its words were written this long ago, under another identity.
+    pub age: Duration,
+    /// For 96 more bytes, it proves to the desks whose card it is from.
+    pub is_signed: bool,
+}
+
 /// One press of the emergency button.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallDraft {
@@ -74,8 +122,13 @@ pub struct ShownCall {
     /// Where the caller's app was attached.
     pub gateway: NodeId,
     pub words: Body,
+    pub need: Option<Need>,
+    /// It waited on its caller's device, so she may have written it far from `gateway`.
+    pub has_waited: bool,
     /// How long ago it was written.
     pub age: Duration,
+    /// The clocks that dated it disagreed, and nothing says which was right.
+    pub may_be_older: bool,
     pub is_walk_up: bool,
     /// It came late, or by way of another desk, so another desk may have it too.
     pub may_be_elsewhere: bool,
@@ -102,6 +155,8 @@ pub struct ShownReply {
     pub words: Body,
     pub age: Duration,
     pub fate: Fate,
+    /// Whether the caller's app is known to have it. The author of one from before 0.6.0 says nothing of that.
+    pub is_confirmed: Option<bool>,
     /// Otherwise it has had a line, which may have been erased.
     pub is_new: bool,
 }
@@ -125,11 +180,13 @@ pub enum CallEvent {
     /// The client has this call, which waits for a node. Every `call` gives one.
     Queued {
         draft: CallDraft,
+        need: Option<Need>,
         age: Duration,
     },
     /// A desk has given back a call that this app had forgotten. A name that went ahead of it is not in `draft`.
     Recalled {
         draft: CallDraft,
+        need: Option<Need>,
         is_named: bool,
         age: Duration,
     },
@@ -164,6 +221,8 @@ pub enum CallEvent {
         answers: Option<MessageId>,
         after: Vec<u64>,
         desk: Option<ResidentKey>,
+        /// The plan has dropped its dispatcher, though perhaps only since she wrote it.
+        is_by_former: bool,
         words: Body,
         age: Duration,
     },
@@ -229,10 +288,20 @@ pub enum CallEvent {
         /// When the latest of them was made, by its dispatcher's clock.
         unix_s: u32,
     },
-    /// Nobody has marked it, but a gateway says that this dispatcher took it under 0.4.0. It still needs a person.
+    /// A gateway says that this dispatcher took it under 0.4.0, or that her key closed it though she is no longer listed. It
+    /// still needs a person.
     Claimed {
         call: CallId,
+        mark: Mark,
         by: ResidentKey,
+    },
+    /// A line of the call's log, which may be told again. Of two ranks, that with the higher `order` stands, or else the more urgent.
+    Did {
+        call: CallId,
+        act: Act,
+        by: ResidentKey,
+        unix_s: u32,
+        order: u8,
     },
     /// It had been taken or closed, and is new again by no wish of this dispatcher's. It follows `Marked`.
     PutBack {

@@ -4,7 +4,7 @@
 //! device's monotonic clock. While it is closed or asleep only the wall clock goes on, and a leap of that
 //! looks just like a correction. So such time counts once a gateway has borne it out.
 //!
-//! A gateway's uptime proves such time. If only its wall clock bears it out, it is a guess, and the *counted* time is the
+//! A gateway's uptime proves such time, and so does the device's own if it has not been booted. If only a gateway's wall clock bears it out, it is a guess, and the *counted* time is the
 //! steady time without those.
 
 use std::time::Duration;
@@ -87,6 +87,15 @@ pub enum Faith {
     Doubted,
 }
 
+/// A moment of a run on a device whose steady clock counts from its boot.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct InBoot {
+    boot: u64,
+    reading: Now,
+    now: Instant,
+    was_away: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Clock {
     /// The steady time and the wall clock at the last reading.
@@ -117,9 +126,14 @@ pub struct Clock {
     /// The steady time at the start, or at the last write that was for the clock alone.
     #[serde(skip)]
     stored_at: Instant,
-    /// When the wall clock last leapt forward on this attachment, and how far.
+    /// When the wall clock last leapt forward on this link, and how far.
     #[serde(skip)]
     open_leap: Option<(Instant, Duration)>,
+    #[serde(skip)]
+    boot: Option<u64>,
+    /// What an earlier run has stored after these fields.
+    #[serde(skip)]
+    pub last_in_boot: Option<InBoot>,
 }
 
 impl Clock {
@@ -139,6 +153,8 @@ impl Clock {
             stored_faith: None,
             stored_at: now,
             open_leap: None,
+            boot: None,
+            last_in_boot: None,
         }
     }
 
@@ -150,6 +166,37 @@ impl Clock {
         }
         self.was_away = true;
         (self.wall, self.last_reading) = (reading.wall, reading.steady);
+    }
+
+    /// Returns how far the steady time has leapt, for the time that the app was closed in this boot.
+    pub fn set_boot(&mut self, boot: u64) -> Duration {
+        self.boot = Some(boot);
+        let is_earlier = |it: &InBoot| it.boot == boot && it.reading.steady <= self.last_reading;
+        let Some(last) = self.last_in_boot.take().filter(is_earlier) else { return Duration::ZERO };
+        let proven = self.last_reading - last.reading.steady;
+        let missed = leap(proven.saturating_sub(self.now - last.now));
+        for at in [&mut self.now, &mut self.agreed, &mut self.stored_at] {
+            *at += missed;
+        }
+        // A virtual machine that was paused has counted less than has passed.
+        self.was_away = last.was_away || self.wall - (last.reading.wall + proven) > TOLERANCE;
+        if last.reading.wall + proven - self.wall > TOLERANCE {
+            self.faith = Faith::Doubted;
+        }
+        self.seen = None;
+        missed
+    }
+
+    /// What to store for the next run.
+    pub fn in_boot(&self) -> Option<InBoot> {
+        let (reading, now, was_away) =
+            (Now { wall: self.wall, steady: self.last_reading }, self.now, self.was_away);
+        self.boot.map(|boot| InBoot { boot, reading, now, was_away }).or(self.last_in_boot)
+    }
+
+    /// This boot's number, and what the device's own steady clock reads.
+    pub fn time_in_boot(&self, now: Instant) -> Option<(u64, Instant)> {
+        Some((self.boot?, self.last_reading + (now - self.now)))
     }
 
     /// True once after each change of faith, which is worth a write of its own.
@@ -174,19 +221,14 @@ impl Clock {
         self.wall + (now - self.now)
     }
 
-    /// What the device's own steady clock reads.
-    pub fn devices_steady(&self, now: Instant) -> Instant {
-        self.last_reading + (now - self.now)
-    }
-
     /// What the last gateway's wall clock reads by now, or less.
     pub fn gateways_wall(&self, now: Instant) -> Option<Instant> {
         self.witness.map(|(said, then)| said.unix + (now - then.steady))
     }
 
-    /// How long the last gateway has been running, if it still is.
-    pub fn gateways_uptime(&self, now: Instant) -> Option<Duration> {
-        self.witness.map(|(said, then)| said.uptime - Instant::ZERO + (now - then.steady))
+    /// The last gateway's run, and its uptime by now or less.
+    pub fn gateways_uptime(&self, now: Instant) -> Option<(u64, Instant)> {
+        self.witness.map(|(said, then)| (said.run, said.uptime + (now - then.steady)))
     }
 
     pub fn readings(&self, now: Instant) -> Readings {
@@ -219,7 +261,7 @@ impl Clock {
     }
 
     /// True if the wall clock has been set, so that what it read before is of no use.
-    pub fn read(&mut self, reading: Now, is_attached: bool) -> bool {
+    pub fn read(&mut self, reading: Now, has_link: bool) -> bool {
         let elapsed = reading.steady - std::mem::replace(&mut self.last_reading, reading.steady);
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
@@ -237,13 +279,13 @@ impl Clock {
                 then.wall = corrected;
             }
         }
-        if !is_attached || expected - reading.wall > TOLERANCE {
+        if !has_link || expected - reading.wall > TOLERANCE {
             self.open_leap = None;
         } else if reading.wall - expected > TOLERANCE {
             self.open_leap = Some((self.now, reading.wall - expected));
         }
         // A clock that is right has no need to be set forward, so the device has slept.
-        let has_slept = reading.wall > expected && self.faith == Faith::Confirmed && !is_attached;
+        let has_slept = reading.wall > expected && self.faith == Faith::Confirmed && !has_link;
         if agree(expected, reading.wall) || has_slept {
             return false;
         }

@@ -25,7 +25,7 @@ pub enum Error {
     NotAlerter,
     #[error("this app knows of no such alert, or of two that other alerters began in the same second")]
     UnknownAlert,
-    #[error("this app has {} alerts in force; update or cancel one of those", harbor_alert::MOST_CURRENT)]
+    #[error("this app has {} alerts in force; update or cancel one of those", harbor_alert::THREADS_EACH)]
     TooManyAlerts,
     #[error("the network still keeps {} alerts of this app; update one of those", harbor_alert::THREADS_EACH)]
     TooManyThreads,
@@ -41,6 +41,8 @@ pub enum Error {
     WordsTooLong,
     #[error("this dispatcher has no such call")]
     UnknownCall,
+    #[error("this call has no room for another note or rank")]
+    CallFull,
     #[error(transparent)]
     Group(#[from] crate::GroupError),
 }

@@ -8,7 +8,7 @@ use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, CallEvent, Card, Lateness};
+use crate::{Body, CallEvent, Card, FamilyEvent, Lateness};
 
 /// The caller's own label for a message that it sends. It comes back in events, and is never sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +63,11 @@ pub enum Event {
     Accepted {
         id: MessageId,
         pos: u64,
+    },
+    /// So many machines are known to have this saved message or call: 1, or 2 for two or more.
+    Counted {
+        id: MessageId,
+        machines: u8,
     },
     /// This emergency is past an allowance, so the node sends it as an ordinary text.
     Demoted {
@@ -199,6 +204,8 @@ pub enum Event {
     },
     /// Some mail has come since a restore that did not open. It is said once for each restore, and may be of a forgery.
     Unopened,
+    /// A roster that another life left has come, so the app knows of the blocks that it made by then.
+    RosterCame,
 
     /// A conversation has begun, or its name or trust has changed. Comes before its first message.
     Contact(Contact),
@@ -229,6 +236,7 @@ pub enum Event {
     Alert(harbor_alert::Signed),
     Call(CallEvent),
     Group(crate::GroupEvent),
+    Family(FamilyEvent),
 
     Attached {
         node: NodeId,

@@ -20,6 +20,9 @@ pub enum OverdueBy {
     Date,
     /// The time that the nodes have counted on that message.
     Age,
+    /// As `Age` and `Date`, which they are told as, if nothing rules out that the message is older.
+    LeastAge,
+    LeastDate,
 }
 
 /// What the resident is told of a lifetime.
@@ -34,13 +37,15 @@ pub enum Lateness {
     Ended,
     /// It is in time, but has gone unconfirmed for as long as the default lifetime.
     Unconfirmed,
+    /// No clock says that it is overdue, but the app has missed some time, and has no clock that it can trust for that.
+    Untimed,
 }
 
 impl Lateness {
     pub fn overdue_by(self) -> Option<OverdueBy> {
         match self {
             Self::Overdue(by) | Self::Presumed(by) => Some(by),
-            Self::InTime | Self::Ended | Self::Unconfirmed => None,
+            Self::InTime | Self::Ended | Self::Unconfirmed | Self::Untimed => None,
         }
     }
 
@@ -146,8 +151,19 @@ impl Expiry {
         now.is_adrift || now.breaks != self.due.0.breaks
     }
 
+    /// Whether it may have ended for all that the app knows, although no clock says so.
+    pub fn is_untimed(&self, now: &Readings) -> bool {
+        matches!(self.due.1, OverdueBy::LeastAge | OverdueBy::LeastDate)
+            || self.is_uncounted(now) && !now.is_borne_out
+    }
+
     pub fn lateness(&self, now: &Readings) -> Lateness {
         let (due, by) = self.due;
+        let by = match by {
+            OverdueBy::LeastAge => OverdueBy::Age,
+            OverdueBy::LeastDate => OverdueBy::Date,
+            by => by,
+        };
         let overdue = if now.is_borne_out { Lateness::Presumed } else { Lateness::Overdue };
         // Where the app has counted all the time since, a wall clock that says more has been set.
         let walls = [now.device >= due.device, now.gateway >= due.gateway];

@@ -50,6 +50,8 @@ pub struct Group {
     pub former: Vec<Member>,
     /// The members who have said that she is not on their list.
     pub unaware: Vec<ResidentKey>,
+    /// Those who say that they are members, while some member who could say so too is silent. They get no post.
+    pub claimants: Vec<Member>,
 }
 
 /// What one member does to a group's list, all at once. She leaves by removing herself.

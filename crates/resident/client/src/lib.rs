@@ -21,6 +21,7 @@ mod clock;
 mod error;
 mod event;
 mod expiry;
+mod family;
 mod group;
 mod identity;
 mod log;
@@ -33,8 +34,8 @@ mod wire;
 
 pub use body::{Body, BodyError};
 pub use call::{
-    CallDraft, CallEvent, CallId, CallState, EarlierReply, Fate, LONGEST_CALLER_NAME_BYTES, MOST_WORDS, Mark,
-    ShownCall, ShownReply, Spot, is_about_calls,
+    Act, CallDraft, CallEvent, CallId, CallState, CrewStep, EarlierReply, Fate, LONGEST_CALLER_NAME_BYTES,
+    LONGEST_NOTE_BYTES, MOST_WORDS, Mark, Need, Press, Rank, ShownCall, ShownReply, Spot, is_about_calls,
 };
 pub use card::{Card, CardError, PrintedCard, safety_number};
 pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, Term, acquaint, enrol};
@@ -42,11 +43,12 @@ pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
 pub use expiry::{Lateness, OverdueBy};
+pub use family::{Doubt, FamilyEvent, Repeat, Restatement};
 pub use group::{
     Group, GroupChange, GroupEdit, GroupError, GroupEvent, GroupId, InGroup, MOST_MEMBERS, Member, Post,
 };
 pub use identity::Identity;
-pub use part::{CheckIn, Part, PassedCard, Position, Role};
+pub use part::{CheckIn, Part, PassedCard, Position, Tagged};
 pub use stats::{Discard, Purpose, Stats};
 pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes, file_records};
 pub use wire::check_parsers;

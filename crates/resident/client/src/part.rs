@@ -2,9 +2,13 @@
 //!
 //! A packed body is any number of *parts*, and then the packed words. Each part begins with a byte that no packed text
 //! does, so a plain text pays nothing for them. They are sealed, numbered and confirmed with the rest of the body.
+//!
+//! The variants of [`Part`] are closed. A new kind of part is a type that implements [`Tagged`], and states its length,
+//! so that an app that doesn't know it still shows what stands beside it.
 
 use data_encoding::BASE32_NOPAD_NOCASE as BASE32;
 use harbor_text::NO_TEXT;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{BodyError, CardError, PrintedCard};
@@ -25,6 +29,19 @@ pub enum Part {
     /// Its byte has the top bit set, and the rest of that byte is the whole check-in.
     #[serde(skip)]
     CheckIn(CheckIn),
+    /// A [`Tagged`] part, which this app may or may not know.
+    #[serde(skip)]
+    Tagged {
+        tag: u8,
+        bytes: Vec<u8>,
+    },
+}
+
+/// A part that goes as its tag, its length and its fields in postcard. A reader passes over any bytes after the
+/// fields that it knows. `docs/internals/formats.md` lists the tags in use.
+pub trait Tagged: Serialize + DeserializeOwned {
+    /// From `06` to `7F`. Any other fails to compile.
+    const TAG: u8;
 }
 
 /// "I'm safe", or "I need supplies". All have one length, so a relay can't tell them apart.
@@ -35,26 +52,6 @@ pub struct CheckIn {
     pub replaces_need: bool,
     /// How many people it speaks for, or zero if that is unsaid. More than [`Self::MOST_PEOPLE`] go as that many.
     pub people: u8,
-}
-
-/// What a check-in is to a restored reader. Its part stands so many more times, as 0.5.0 can read that, and no new part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Plain,
-    /// Its sender knew of the restore, and has repeated each need that stands.
-    Whole,
-    /// It is such a repeat, whose words are no news.
-    Repeat,
-}
-
-impl Role {
-    pub fn of(parts: &[Part]) -> Self {
-        match parts.iter().filter(|part| matches!(part, Part::CheckIn(_))).count() {
-            0 | 1 => Self::Plain,
-            2 => Self::Whole,
-            _ => Self::Repeat,
-        }
-    }
 }
 
 /// In hundred-thousandths of a degree, which is about a metre. Its length is the same everywhere on Earth.
@@ -75,15 +72,35 @@ pub struct PassedCard {
     bytes: Vec<u8>,
 }
 
+const FIRST_TAG: u8 = 6;
 const IS_CHECK_IN: u8 = 1 << 7;
 const NEEDS_SUPPLIES: u8 = 1 << 6;
 const REPLACES_NEED: u8 = 1 << 5;
 
 impl Part {
+    pub fn tagged<T: Tagged>(it: &T) -> Self {
+        const { assert!(FIRST_TAG <= T::TAG && T::TAG < IS_CHECK_IN) };
+        Self::Tagged { tag: T::TAG, bytes: crate::wire::encode(it) }
+    }
+
+    /// `None` for any other part, and for one that no sound app would send.
+    pub fn read<T: Tagged>(&self) -> Option<T> {
+        match self {
+            Self::Tagged { tag, bytes } if *tag == T::TAG => postcard::from_bytes(bytes).ok(),
+            _ => None,
+        }
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let Self::CheckIn(it) = self else { return crate::wire::encode(&(NO_TEXT, self)) };
-        let flags = u8::from(it.needs_supplies) * NEEDS_SUPPLIES + u8::from(it.replaces_need) * REPLACES_NEED;
-        vec![NO_TEXT, IS_CHECK_IN | flags | it.people.min(CheckIn::MOST_PEOPLE)]
+        match self {
+            Self::CheckIn(it) => {
+                let flags =
+                    u8::from(it.needs_supplies) * NEEDS_SUPPLIES + u8::from(it.replaces_need) * REPLACES_NEED;
+                vec![NO_TEXT, IS_CHECK_IN | flags | it.people.min(CheckIn::MOST_PEOPLE)]
+            }
+            Self::Tagged { tag, bytes } => crate::wire::encode(&(NO_TEXT, tag, bytes)),
+            _ => crate::wire::encode(&(NO_TEXT, self)),
+        }
     }
 
     /// `None` if the words come next.
@@ -93,6 +110,10 @@ impl Part {
                 let (needs_supplies, replaces_need) = (byte & NEEDS_SUPPLIES != 0, byte & REPLACES_NEED != 0);
                 let people = byte & CheckIn::MOST_PEOPLE;
                 (Self::CheckIn(CheckIn { needs_supplies, replaces_need, people }), rest)
+            }
+            [NO_TEXT, tag @ FIRST_TAG..IS_CHECK_IN, rest @ ..] => {
+                let (bytes, rest) = postcard::take_from_bytes::<&[u8]>(rest).map_err(|_| BodyError)?;
+                (Self::Tagged { tag: *tag, bytes: bytes.to_vec() }, rest)
             }
             [NO_TEXT, rest @ ..] => postcard::take_from_bytes(rest).map_err(|_| BodyError)?,
             _ => return Ok(None),

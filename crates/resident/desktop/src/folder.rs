@@ -49,6 +49,11 @@ impl Folder {
         Self::open(&self.0.join(format!("visit-{network}")))
     }
 
+    /// The page draws its plot on this file, if there is one.
+    pub fn road_map(&self) -> PathBuf {
+        self.0.join(harbor_road_map::FILE_NAME)
+    }
+
     pub(crate) fn socket(&self) -> PathBuf {
         self.0.join("app.sock")
     }

@@ -69,6 +69,10 @@ impl Reserve for ReserveFile {
         self.file.set_len(left / STEP_BYTES * STEP_BYTES).and_then(|()| self.file.sync_all()).is_ok()
     }
 
+    fn is_in_database(&self) -> bool {
+        false
+    }
+
     fn take_back(&mut self) {
         self.was_short = true;
         let _ = self.fill();

@@ -19,10 +19,12 @@ mod engine;
 #[cfg(feature = "heic")]
 mod heic;
 mod item;
+mod job;
 pub mod link;
 mod party;
 mod places;
 mod store;
+mod triage;
 mod words;
 
 pub use card::parse_other as parse_card;

@@ -9,6 +9,7 @@ use crate::api::Party;
 /// Finding the secret of a key with a given ending of 16 bytes is as hard as breaking it.
 const CALLER_ENDING: &[u8; 16] = b"harbor caller v1";
 const GROUP_ENDING: &[u8; 16] = b"harbor group, v1";
+const OUTSIDE_ENDING: &[u8; 16] = b"harbor outside 1";
 pub const DISPATCH: ResidentKey = ResidentKey(*b"harbor dispatch desks, version 1");
 pub const DISPATCH_NAME: &str = "Emergency call";
 
@@ -32,6 +33,13 @@ pub fn group(GroupId(id): GroupId) -> ResidentKey {
     ResidentKey(key)
 }
 
+/// Of an address as it is dialled.
+pub fn outside(address: &str) -> ResidentKey {
+    let mut key = *blake3::hash(address.as_bytes()).as_bytes();
+    key[16..].copy_from_slice(OUTSIDE_ENDING);
+    ResidentKey(key)
+}
+
 pub fn group_id(key: &ResidentKey) -> Option<GroupId> {
     key.0.first_chunk().filter(|_| key.0.ends_with(GROUP_ENDING)).copied().map(GroupId)
 }
@@ -50,6 +58,7 @@ pub fn of(key: &ResidentKey) -> Party {
         &DISPATCH => Party::Dispatch,
         _ if key.0.ends_with(CALLER_ENDING) => Party::Caller,
         _ if key.0.ends_with(GROUP_ENDING) => Party::Group,
+        _ if key.0.ends_with(OUTSIDE_ENDING) => Party::Outside,
         _ if key.is_stand_in() => Party::Unidentified,
         _ => Party::Person,
     }

@@ -34,11 +34,52 @@ impl Query {
         self.0.is_empty()
     }
 
-    /// A word may stand inside another, as Chinese has no spaces.
+    /// Any part of a name will do, as one may be a key or be spelt from memory.
+    pub fn finds_in_name(&self, name: &str) -> bool {
+        let name = plain(name);
+        self.0.iter().all(|word| name.contains(word))
+    }
+
+    /// A short word must begin one of the text's, or "Elm" would find "helmet". A long one may be part of a compound, and in a
+    /// script that has no spaces any may stand anywhere.
     pub fn finds(&self, text: &str) -> bool {
         let text = plain(text);
-        self.0.iter().all(|word| text.contains(word))
+        let starts_at = |at: usize| !text[..at].chars().next_back().is_some_and(is_of_spaced_word);
+        self.0.iter().all(|word| {
+            let is_spaced = word.chars().count() < LONG_WORD_LETTERS
+                && word.starts_with(is_of_spaced_word)
+                && !word.contains(|it: char| it.is_ascii_digit());
+            let forms =
+                STREET_WORDS.iter().filter(|forms| forms.contains(&word.trim_end_matches('.'))).flatten();
+            text.match_indices(word.as_str()).any(|(at, _)| !is_spaced || starts_at(at))
+                || forms
+                    .into_iter()
+                    .any(|form| text.split(|it: char| !it.is_alphanumeric()).any(|it| it == *form))
+        })
     }
+}
+
+const LONG_WORD_LETTERS: usize = 5;
+
+/// Callers write an address either way.
+const STREET_WORDS: [[&str; 2]; 12] = [
+    ["street", "st"],
+    ["avenue", "ave"],
+    ["road", "rd"],
+    ["drive", "dr"],
+    ["lane", "ln"],
+    ["court", "ct"],
+    ["place", "pl"],
+    ["boulevard", "blvd"],
+    ["highway", "hwy"],
+    ["apartment", "apt"],
+    ["mount", "mt"],
+    ["avenida", "av"],
+];
+
+/// Latin, Greek and Cyrillic letters. Later scripts lack spaces, or join small words to the next.
+fn is_of_spaced_word(letter: char) -> bool {
+    letter.is_alphabetic() && letter < '\u{530}'
 }
 
 /// Whether a reader would take one name for the other: spaces, accents, letter case, invisible characters and

@@ -77,6 +77,8 @@ test("an alert", { timeout: 900_000 }, async (context) => {
 
   await step("a cancellation is told, and nothing is in force", async () => {
     await desk.press("Cancel the alert");
+    const question = desk.page.getByRole("dialog", { name: "Cancel the alert" });
+    assert.match(await question.innerText(), /Go to the clinic instead.*Alert \d{10}/s);
     await desk.press("Cancel the alert");
     await board(ana).getByRole("article", { name: "Cancelled by Village Dispatch" }).waitFor();
     assert.ok(await ana.page.evaluate(() => document.hasFocus()));
@@ -142,6 +144,57 @@ test("an alert", { timeout: 900_000 }, async (context) => {
     await desk.click(desk.dialog.locator(".drill").getByRole("button", { name: "Cancel the alert" }));
     await desk.press("Cancel the alert");
     await desk.page.getByRole("article", { name: "Cancelled by Village Dispatch. This is a drill." }).waitFor();
+  });
+
+  await step("an update for fewer places keeps the end, and tells those whom it drops where it stands", async () => {
+    await desk.press("Close");
+    await desk.press("Issue an alert");
+    await desk.dialog.getByLabel("Text", { exact: true }).fill("Leave the shore.");
+    await desk.dialog.getByLabel("Hours until it expires").fill("1.25");
+    await desk.dialog.getByLabel("Only for a part of the region").check();
+    await desk.dialog.getByLabel("Gateways").selectOption([village.ana.home, village.ben.home]);
+    await send();
+    const order = (/** @type {Screen} */ screen) => board(screen).getByRole("article").filter({ hasText: "the shore" });
+    await order(ana).waitFor();
+    await ana.press("Close");
+    await desk.click(desk.page.getByRole("button", { name: /^Alerts/ }));
+    const own = desk.page.locator(".alert-list .in-force").filter({ hasText: "the shore" });
+    const endMinute = async () => Number(/Until .*?:(\d+)/.exec(await own.locator(".details").innerText())?.[1]);
+    const firstEndMinute = await endMinute();
+    await desk.click(own.getByRole("button", { name: "Update" }));
+    await desk.dialog.getByLabel("Gateways").selectOption(village.ben.home);
+    await desk.press("Continue");
+    await desk.dialog.getByText(`This warns everyone near ${village.ben.home}.`).waitFor();
+    await desk.dialog.getByText(/^Until /).waitFor();
+    await desk.press("Send the alert");
+    const words = `Cancelled only near ${village.ana.home}. It is still in force near ${village.ben.home}.`;
+    await order(ana).getByText(words).waitFor();
+    await ana.inspect("alert-lifted");
+    // The two may lie either side of a minute's end.
+    assert.ok([0, 1, 59].includes(Math.abs((await endMinute()) - firstEndMinute)));
+    await desk.press("Close");
+  });
+
+  await step("a file's start and its action are shown, and its all-clear is no warning", async () => {
+    const open = async (/** @type {string} */ file) => {
+      await desk.press("Issue an alert");
+      await desk.pick("Open a CAP file", cap(file));
+      await desk.dialog.getByLabel("Warn the whole region").check();
+      await desk.dialog.getByText("This warns everyone in").waitFor();
+      await desk.press("Send the alert");
+    };
+    const gale = FLOOD.replace("0042", "0050").replace("at the quay", "at the pier");
+    const more = "<responseType>Evacuate</responseType><onset>2037-03-16T12:00:00-00:00</onset><urgency>";
+    await open(gale.replaceAll("<urgency>", more));
+    await board(ana)
+      .getByText(/From Mar 1[567].* · Evacuate · Extreme danger/)
+      .waitFor();
+    const references = "<references>warnings@cove.example,cove-2027-0050,2027-03-14T12:30:00-05:00</references>";
+    const over = gale.replace("0050", "0051").replace("Alert</msgType>", `Update</msgType>${references}`);
+    await open(over.replaceAll("<urgency>", "<responseType>AllClear</responseType><urgency>"));
+    const allClear = board(ana).getByRole("article", { name: "All clear, from Village Dispatch" });
+    await allClear.getByText("The danger is over").waitFor();
+    assert.equal(await board(ana).locator(".in-force").getByText("at the pier").count(), 0);
   });
 
   assert.deepEqual([...desk.faults, ...ana.faults, ...ben.faults], []);

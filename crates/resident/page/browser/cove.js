@@ -1,10 +1,11 @@
-// A small network set up as an operator would: two gateways on a cable, and a desk with two dispatchers.
+// A small network set up as an operator would: two gateways on a cable or a radio channel, and a desk with two dispatchers.
 
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 
+import { radioChannel } from "./air.js";
 import { Programs, stop } from "./programs.js";
 
 export const QUAY = { latitude: 41.5, longitude: -71.3 };
@@ -16,6 +17,8 @@ export class Cove extends Programs {
   /** @type {import("node:child_process").ChildProcess[]} */
   #nodes = [];
   #settings;
+  /** Set it first, for a radio in the cable's place. */
+  isByRadio = false;
 
   /** @param {string} settings Lines for the top of the region's file */
   constructor(settings = "") {
@@ -28,14 +31,20 @@ export class Cove extends Programs {
     const servers = Array.from({ length: 6 }, () => createServer().listen(0, "127.0.0.1"));
     await Promise.all(servers.map((server) => once(server, "listening")));
     const ports = servers.map((server) => /** @type {import("node:net").AddressInfo} */ (server.address()).port);
+    const air = radioChannel().listen(0, "127.0.0.1").unref();
+    await once(air, "listening");
+    const modem = this.isByRadio
+      ? `, modem = [{ channel = "air", tcp = "127.0.0.1:${Object(air.address()).port}", dialect = "kiss" }]`
+      : "";
     const nodes = Object.entries(SITES).map(([name, { latitude, longitude }]) => {
       const addresses = ["address", "apps", "status"].map((key) => `${key} = "127.0.0.1:${ports.pop()}"`).join(", ");
-      return `{ name = "${name}", kind = "gateway", storage_mib = 256, latitude = ${latitude}, longitude = ${longitude}, ${addresses} }`;
+      return `{ name = "${name}", kind = "gateway", storage_mib = 256, latitude = ${latitude}, longitude = ${longitude}, ${addresses}${modem} }`;
     });
     const cable = `[[link]]\nname = "cable"\na = "quay"\nb = "hill"\ncarrier = "fiber"\nrate_bps = 100000000\n`;
+    const channel = `[[channel]]\nname = "air"\nmembers = ["quay", "hill"]\nrate_bps = 9600\nframe_bytes = 250\noverhead_ms = 10\nduty = 1\n`;
     writeFileSync(
       join(this.folder, "cove.toml"),
-      `name = "cove"\n${this.#settings}\nnode = [${nodes.join(", ")}]\n${cable}`,
+      `name = "cove"\n${this.#settings}\nnode = [${nodes.join(", ")}]\n${this.isByRadio ? channel : cable}`,
     );
     this.run("region", "keys", "cove.toml", "cove");
     this.sign();

@@ -11,6 +11,7 @@ import { PAGE_ROWS } from "../web/types.js";
 import { Cove, QUAY } from "./cove.js";
 import { HARBOR } from "./programs.js";
 import { LAPTOP, Screen, launch } from "./screen.js";
+import { Village } from "./village.js";
 
 const CALLERS = Number(process.env.CALLERS ?? PAGE_ROWS + 10);
 const AT_ONCE = 8;
@@ -39,7 +40,10 @@ async function callAndLeave(cove, number) {
 test(`a desk with ${CALLERS} open calls`, { timeout: 3_600_000 }, async (context) => {
   const [cove, browser] = [new Cove(), await launch()];
   context.after(() => Promise.all([browser.close(), cove.close()]));
-  await cove.setUp();
+  const village = new Village([]);
+  await Promise.all([cove.setUp(), village.ready()]);
+  cove.script("Maria", "map", join(village.folder, "demo/map.pmtiles"));
+  await village.close();
   const { link } = await cove.startApp("Maria");
   const numbers = Array.from({ length: CALLERS }, (_, number) => number).values();
   const caller = async () => {
@@ -74,7 +78,18 @@ test(`a desk with ${CALLERS} open calls`, { timeout: 3_600_000 }, async (context
     const last = `house ${CALLERS - round},`;
     await time("search", () => page.getByRole("searchbox").fill(last), "#list > :last-child", "Messages");
     await rows.filter({ hasText: last }).waitFor();
-    await page.getByRole("searchbox").fill("");
+    await time("the queue", () => page.getByRole("searchbox").fill(""), "#list .rows-new", "Water in house");
+    await time(
+      "the map",
+      click(page.locator("#prompt").getByRole("button", { name: "Plot" })),
+      "dialog",
+      "A made-up map",
+    );
+    await page.keyboard.press("Escape");
+    const start = performance.now();
+    const { stdout } = await cove.scriptAside("Maria", "calls");
+    (times["harbor app calls"] ??= []).push(Math.round(performance.now() - start));
+    assert.equal(stdout.trim().split("\n").length, CALLERS);
   }
 
   await desk.press("Show more");

@@ -8,7 +8,7 @@ import { launch } from "./screen.js";
 import { Village } from "./village.js";
 
 test("the handout prints on one page, and names each button as the app does", async (context) => {
-  const [village, browser] = [new Village("--listen", "127.0.0.1"), await launch()];
+  const [village, browser] = [new Village(["--bare", "--listen", "127.0.0.1"]), await launch()];
   context.after(() => browser.close().then(() => village.close()));
   await village.said(/Scan this/);
   const [gateway] = await village.said(/http:\S+/);

@@ -1,11 +1,12 @@
 // Runs `harbor` for a test, in a folder of its own.
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { promisify } from "node:util";
 
 export const HARBOR = process.env.HARBOR ?? join(import.meta.dirname, "../../../../target/debug/harbor");
 
@@ -50,6 +51,15 @@ export class Programs {
    */
   script(name, ...words) {
     return this.run("app", "--folder", join(this.folder, name), ...words);
+  }
+
+  /**
+   * The same, while this process goes on carrying a radio's frames.
+   * @param {string} name
+   * @param {string[]} words
+   */
+  scriptAside(name, ...words) {
+    return promisify(execFile)(HARBOR, ["app", "--folder", join(this.folder, name), ...words], { maxBuffer: 1 << 28 });
   }
 
   async close() {

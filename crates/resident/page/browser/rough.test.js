@@ -95,6 +95,17 @@ test("a rough day", { timeout: 900_000 }, async (context) => {
     await other.page.close();
   });
 
+  await step("going back just after Send drops no file", async () => {
+    const files = ["first.pdf", "second.pdf", "third.pdf"];
+    const buffer = Buffer.alloc(200_000, "%PDF");
+    await me.pick("Attach a photo or file", ...files.map((name) => ({ name, mimeType: "application/pdf", buffer })));
+    await me.dialog.getByRole("button", { name: "Send", exact: true }).evaluate((/** @type {HTMLElement} */ it) => {
+      it.click();
+      it.closest("dialog")?.close();
+    });
+    for (const name of files) await me.sees(name, "Saved");
+  });
+
   await step("a second notification rings too", async () => {
     await me.setFocus(false);
     await me.page.evaluate(() => {

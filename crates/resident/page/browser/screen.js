@@ -30,9 +30,12 @@ export function eavesdrop() {
   const signals = [];
   const watched = (/** @type {any} */ real, /** @type {(...values: any[]) => string} */ tell) =>
     real && new Proxy(real, { construct: (_, values) => (signals.push(tell(...values)), new real(...values)) });
+  // As on an iPhone whose switch is set to silent.
+  const { audioSession } = Object.assign(navigator, { audioSession: { type: "auto" } });
+  const loud = () => (audioSession.type === "playback" ? "siren" : "muted");
   Object.assign(window, {
     signals,
-    OscillatorNode: watched(OscillatorNode, (_, { type }) => (type === "sine" ? "chime" : "siren")),
+    OscillatorNode: watched(OscillatorNode, (_, { type }) => (type === "sine" ? "chime" : loud())),
     Notification: watched(window.Notification, (title, { body }) => `${title}: ${body}`),
   });
 }

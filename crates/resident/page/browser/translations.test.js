@@ -45,7 +45,14 @@ test("every text is translated", () => {
 });
 
 test("every row has three languages, keeps its values, and belongs to a text", () => {
-  const rust = ["resident/engine", "resident/wasm", "resident/client", "common/region", "common/applink"]
+  const rust = [
+    "resident/engine",
+    "resident/wasm",
+    "resident/client",
+    "common/region",
+    "common/applink",
+    "common/notice",
+  ]
     .map((crate) => source(`${crate}/src`, /\.rs$/))
     .join("\n");
   for (const [english, row] of Object.entries(table)) {

@@ -11,11 +11,12 @@ export class Village extends Programs {
   ana = { link: "", home: "" };
   ben = { link: "", home: "" };
   desk = { link: "", home: "" };
+  /** The link to its post office's outbox. */
+  outbox = "";
   /** The live map's link. */
   map = "";
 
-  /** @param {string[]} options */
-  constructor(...options) {
+  constructor(options = ["--bare"]) {
     super();
     this.#demo = this.start("demo", "--stay", "--out", join(this.folder, "demo"), ...options);
     this.said = this.#demo.said;
@@ -25,6 +26,7 @@ export class Village extends Programs {
     for (const resident of [this.ana, this.ben, this.desk]) {
       [, resident.home, resident.link] = await this.#demo.said(/ at (\S+) +(http:\S+)/);
     }
+    [, this.outbox] = await this.#demo.said(/outbox +(\S+)/);
     [, this.map] = await this.#demo.said(/live map: (\S+)/);
     await this.#demo.said(/All is calm/);
   }

@@ -5,12 +5,12 @@ import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, readlinkSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { networkInterfaces } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
+import { radioChannel } from "../browser/air.js";
 import { HARBOR, scratchFolder, stop } from "../browser/programs.js";
 
 export const GATEWAY_HOST = "10.73.0.1";
@@ -21,7 +21,6 @@ const GATEWAYS = /** @type {const} */ (["quay", "hill"]);
 /** Each of the last two is the one gateway of another county, which has a network of its own. */
 const PLACES = /** @type {const} */ ([...GATEWAYS, "ford", "pass"]);
 const KISS_PORT = 8001;
-const FEND = 0xc0;
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
 
 /** @typedef {(typeof PLACES)[number]} Gateway */
@@ -162,6 +161,19 @@ export class County {
     run("ip neighbour flush dev wifi");
   }
 
+  /** @param {Gateway} gateway It loses its power, and starts again. */
+  async reboot(gateway) {
+    this.nodes[gateway].kill("SIGKILL");
+    await once(this.nodes[gateway], "exit");
+    this.nodes[gateway] = this.#start(gateway, "node", this.path(`keys/nodes/${gateway}/node.toml`));
+  }
+
+  /** @param {Gateway} gateway It starts again under a launcher, and so takes releases. */
+  async launch(gateway) {
+    await stop(this.nodes[gateway]);
+    this.nodes[gateway] = this.#start(gateway, "launch", this.path(`keys/nodes/${gateway}/node.toml`));
+  }
+
   /** @param {boolean} isCut Both ends keep their addresses, and hear nothing. */
   cutFiber(isCut) {
     run(`ip link set fiber ${isCut ? "down" : "up"}`);
@@ -236,21 +248,4 @@ export class County {
     this.#children.push(child);
     return child;
   }
-}
-
-/** Each modem's KISS data frames reach all the others. */
-function radioChannel() {
-  /** @type {Set<import("node:net").Socket>} */
-  const modems = new Set();
-  return createServer((modem) => {
-    let rest = Buffer.alloc(0);
-    modems.add(modem.on("error", () => {}).on("close", () => modems.delete(modem)));
-    modem.on("data", (bytes) => {
-      rest = Buffer.concat([rest, bytes]);
-      for (let end; (end = rest.indexOf(FEND)) >= 0; rest = rest.subarray(end + 1)) {
-        const frame = Buffer.concat([Buffer.of(FEND), rest.subarray(0, end + 1)]);
-        if (frame[1] === 0) modems.forEach((other) => other !== modem && other.write(frame));
-      }
-    });
-  });
 }

@@ -14,7 +14,7 @@ const PIXELS_A_MODULE = 4;
 test("a phone scans the demo's code, calls the desk and swaps cards", async (context) => {
   ensureIsolated();
   run(`ip address add ${HOST}/24 dev lo`);
-  const village = new Village("--listen", HOST);
+  const village = new Village(["--bare", "--listen", HOST]);
   const phone = new Phone("chromium", join(village.folder, "profile"));
   context.after(() => phone.close().then(() => village.close()));
   await village.said(/Scan this/);

@@ -1,4 +1,4 @@
-// One phone's life through a storm, against real gateways. BROWSER and WAY choose the phone: see run.sh.
+// One phone's life through a storm, against real gateways. BROWSER and WAY choose the phone: see run-tests.sh.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
@@ -293,6 +293,12 @@ test("a full phone acknowledges nothing that it can't keep, and still calls for 
   await reopen();
 });
 
+test("reloads that cut the engine's download short do no harm", async () => {
+  for (let count = 0; count < 10; count++) await ana.page.reload();
+  await ana.sees("Ben: there is room again");
+  await talk("after ten reloads");
+});
+
 test("an update keeps the history, and half of one changes nothing", async () => {
   county.amend((region) => region.replace(DESK, "Storm Desk"));
   if (isWalkUp) {
@@ -316,7 +322,6 @@ test("an update keeps the history, and half of one changes nothing", async () =>
 
     writeFileSync(main, newMain);
     await ana.page.reload();
-    // Firefox calls it an error of the page if the next reload cuts a download short.
     await ana.sees("Ben: during a broken update");
     await until(isWaiting);
     assert(!website.requests.includes("/reach/text-v1.bin"));

@@ -127,7 +127,7 @@ function crowd() {
     get(WALK_UP + name, { headers: { "accept-encoding": "gzip" }, signal: stop.signal, agent: false }, (answer) =>
       answer.resume().on("end", () => fetchAgain(name)),
     ).on("error", () => {});
-  for (let count = 0; count < DOWNLOADS; count++) fetchAgain(count % 2 ? "text-v1.bin" : "phone/built/engine_bg.wasm");
+  for (let count = 0; count < DOWNLOADS; count++) fetchAgain(count % 2 ? "text-v1.bin" : "phone/engine.xz");
   return () => stop.abort();
 }
 

@@ -30,6 +30,8 @@ const OLDEST = /** @type {const} */ ([
 const OPTIONAL = [
   "api.CanvasRenderingContext2D.imageSmoothingQuality",
   "api.HTMLVideoElement.playsInline",
+  "api.Notification.tag",
+  "api.NotificationEvent",
   "api.UserActivation",
   "css.properties.cursor",
   "css.properties.font-family",

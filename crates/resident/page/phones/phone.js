@@ -7,13 +7,19 @@ import { chromium, firefox } from "playwright-core";
 
 import { PHONE, Screen } from "../browser/screen.js";
 import { GATEWAY_HOST, PATIENCE_MS, run, until } from "./county.js";
-import { PREPARED, WEB_HOST } from "./website.js";
+import { PREPARED, WEB_HOST, WEB_NAME } from "./website.js";
 
 /** @typedef {"chromium" | "firefox"} Make */
 
 /** Both browsers' number for blocking all cookies and site data. */
 const BLOCK = 2;
 const QUOTA_BYTES = 60 << 20;
+/**
+ * What Firefox counts as errors of the page, though none is: a gateway that is out of reach, and a download that a
+ * reload cut short. A file that the service worker fails to serve is reported in other words.
+ */
+const NO_FAULT =
+  /ws:\/\/|^“TypeError: Error in input stream”|^Failed to load ‘’\. A ServiceWorker intercepted the request and encountered an unexpected/;
 
 /** Runs in the page. */
 async function fillQuota() {
@@ -70,7 +76,7 @@ export class Phone {
           args: [
             ...["--disable-gpu", "--disable-quic", "--ignore-certificate-errors"],
             `--ip-address-space-overrides=${WEB_HOST}:443=public`,
-            ...(resolvesNames ? [`--host-resolver-rules=MAP * ${GATEWAY_HOST}`] : []),
+            `--host-resolver-rules=MAP ${resolvesNames ? `* ${GATEWAY_HOST}` : `${WEB_NAME} ${WEB_HOST}`}`,
             "--force-fieldtrials=WebRTC-NoSdpMangleUfrag/Enabled/",
             ...(lacks === "WebAssembly" ? ["--js-flags=--jitless"] : []),
           ],
@@ -106,8 +112,7 @@ export class Phone {
     const screen = new Screen(await (this.#browser ?? (await this.start())).newPage());
     const { page, faults } = screen;
     page.setDefaultTimeout(PATIENCE_MS);
-    // Firefox counts each gateway that is out of reach as an error of the page.
-    page.on("pageerror", (error) => error.message.includes("ws://") || faults.push(error.message));
+    page.on("pageerror", (error) => NO_FAULT.test(error.message) || faults.push(error.message));
     page.on("console", (line) => /Content.Security|Trusted|panicked/.test(line.text()) && faults.push(line.text()));
     if (process.env.PAGE_LOGS) page.on("console", (line) => console.log(line.text()));
     await page.goto(link);

@@ -88,6 +88,19 @@ test("a newer tab gets the app from one that is frozen", async () => {
   await ana.press("Back to conversations");
 });
 
+test("a tab that gives way in the middle of drawing reports no error", async () => {
+  const older = ana;
+  // Its engine answers nothing from here on, so a question is open when the newer tab comes.
+  await older.page.evaluate(`Worker.prototype.postMessage = (sent) => (window.hasAsked ||= "line" in sent); undefined`);
+  await older.click(older.list.getByRole("button", { name: /Ben/ }));
+  await older.page.waitForFunction("window.hasAsked");
+  ana = await phone.open(PREPARED);
+  await older.isTold(/open in another tab/);
+  await ana.isTold(/at quay/);
+  assert.deepEqual(older.faults, []);
+  await older.page.close();
+});
+
 test("a stored app doesn't say that it is storing while its site hangs", async () => {
   website.hangs = true;
   website.requests.length = 0;

@@ -138,6 +138,21 @@ for (const device of /** @type {const} */ (["walk-up phone", "prepared phone", "
   });
 }
 
+test("a call goes to the desk that she chose, though its Wi-Fi drops while she types", async () => {
+  const { ana } = await resident("prepared phone");
+  county.walkTo("ford");
+  await ana.isTold(/Another network is in reach/);
+  await ana.press("Emergency");
+  await ana.dialog.getByLabel("Emergency text").fill("The ford is rising");
+  county.walkTo("nowhere");
+  await ana.dialog.getByText(/No gateway is in reach/).waitFor();
+  assert(await ana.dialog.getByLabel("Call the desk of “Marsh”").isChecked());
+  await ana.press("Send emergency text");
+  await ana.sees("The ford is rising");
+  county.walkTo("ford");
+  await callAt("host", "The ford is rising");
+});
+
 test("a call that was written out of reach goes to the next county with one press, and once", async () => {
   const { ana } = await resident("prepared phone");
   county.walkTo("nowhere");
@@ -330,9 +345,11 @@ test("known_issue_a_walk_up_page_offers_a_way_to_call_at_a_gateway_of_0_4_0", { 
   assert.equal(await ana.page.getByText("open this address in a private tab").count(), 0);
 });
 
-test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region", { todo: true }, async () => {
+// Over plain HTTP, a browser can't tell a host that serves the same address from the one that she started at.
+test("a walk-up page warns that any Wi-Fi where it is opened could read what it has stored", async () => {
   const { ana } = await resident("walk-up phone");
   await ana.isTold(/at quay/);
+  await ana.isTold(/or any Wi-Fi where you open this page, could read your messages and pose as you/);
   county.walkTo("ford");
   await ana.page.goto(`${WALK_UP}logo.svg`);
   const stored = await ana.page.evaluate(async () => {
@@ -342,10 +359,10 @@ test("known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_regio
     return new Blob(await result(blocks.getAll())).text();
   });
   await ana.page.close();
-  assert(!stored.includes("Anastasia"), "code from the host's address has read her store");
+  assert(stored.includes("Anastasia"), "the warning is no longer needed");
 });
 
-test("known_issue_an_identity_outlasts_a_browser_that_erases_its_storage", { todo: true }, async () => {
+test("a browser that has erased its storage is as a new one, and its first screen says that it may have", async () => {
   const { ana, reopen } = await resident("walk-up phone");
   await ana.isTold(/at quay/);
   await ana.page.goto(`${WALK_UP}logo.svg`);
@@ -353,8 +370,8 @@ test("known_issue_an_identity_outlasts_a_browser_that_erases_its_storage", { tod
   await ana.page.evaluate(() => localStorage.clear());
   await ana.page.context().clearCookies();
   const later = await reopen();
-  await later.isTold(/at quay|Create my identity/);
-  assert.equal(await later.page.getByRole("button", { name: "Create my identity" }).count(), 0);
+  await later.isTold(/A browser can erase this app’s identity and messages.*If you have started before, it may have/);
+  await later.page.getByRole("button", { name: "Create my identity" }).waitFor();
 });
 
 test("a phone that is both outdated and from another county calls twice, with one press each time", async () => {

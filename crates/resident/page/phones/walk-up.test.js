@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { launch } from "../browser/screen.js";
+import { PHONE, Screen, launch } from "../browser/screen.js";
 import { LANGUAGES, Speaker } from "../browser/speaker.js";
-import { County, WALK_UP } from "./county.js";
+import { County, WALK_UP, until } from "./county.js";
 
 const [county, browser] = [new County(), await launch()];
 before(() => county.start());
@@ -18,7 +18,9 @@ for (const locale of LANGUAGES) {
     const [cai, rosa] = await Promise.all([WALK_UP, laptop.link].map((link) => Speaker.begin(browser, link, locale)));
     const { t } = cai;
 
-    await cai.reads("Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.");
+    await cai.reads(
+      "Less private: whoever runs or uses this Wi-Fi, or any Wi-Fi where you open this page, could read your messages and pose as you.",
+    );
     await cai.page.getByRole("textbox", { name: t("Your name") }).fill("Cai");
     await cai.inspect("walk-up-welcome");
     await cai.press("Create my identity");
@@ -64,3 +66,44 @@ for (const locale of LANGUAGES) {
     await Promise.all([cai.page.close(), rosa.page.close(), laptop.stop()]);
   });
 }
+
+test("a newcomer reads a notice that came by radio before she has an identity, also after the gateway's restart", async () => {
+  const isServed = () =>
+    fetch(`${WALK_UP}notices.json`).then(
+      async (answer) => (await answer.text()).includes("Town Hall"),
+      () => false,
+    );
+  county.cutFiber(true);
+  await county.script("desk", "notice", "post", "water", "--place", "Town Hall", "--open", "8 to 6", "Bring a jug");
+  await until(isServed);
+  county.cutFiber(false);
+  await county.reboot("quay");
+  await until(isServed);
+
+  const cai = await Speaker.begin(browser, WALK_UP, "en");
+  const water = cai.page.getByRole("article", { name: "Water · Town Hall" });
+  await water.getByText("Bring a jug").waitFor();
+  await cai.inspect("walk-up-notices");
+  await cai.page.getByRole("textbox", { name: "Your name" }).fill("Cai");
+  await cai.press("Create my identity");
+  await cai.press("Notices: 1");
+  await water.getByText("Hours: 8 to 6").waitFor();
+  await cai.page.close();
+});
+
+test("the app starts although the gateway's name is cut short on its way", async () => {
+  const cai = await Screen.open(browser, `${WALK_UP}logo.svg`, PHONE);
+  await cai.page.addInitScript(() => {
+    const { text } = Response.prototype;
+    Response.prototype.text = function () {
+      return this.url.endsWith("/here.txt") ? Promise.reject(new TypeError("cut short")) : text.call(this);
+    };
+  });
+  await cai.page.goto(WALK_UP);
+  await cai.page.getByLabel("Your name").fill("Cai");
+  await cai.page.getByLabel("Home").selectOption("quay");
+  await cai.press("Create my identity");
+  await cai.isTold(/at quay/);
+  assert.deepEqual(cai.faults, []);
+  await cai.page.close();
+});

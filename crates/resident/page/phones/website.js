@@ -14,6 +14,8 @@ import { PHONE_HOST, run } from "./county.js";
 export const WEB_HOST = "203.0.113.1";
 /** In a folder, as a county's site may be. */
 export const PREPARED = `https://${WEB_HOST}/reach/`;
+/** The same site, as a passkey needs it. Only Chromium is told of this name. */
+export const WEB_NAME = "county.example";
 /** @type {Record<string, string>} */
 const TYPES = {
   ".html": "text/html",

@@ -15,6 +15,9 @@ import { fromTab, keepInTab } from "./tab.js";
 
 export const LOST = "This page can’t reach the app. Run “harbor app”, and open the link that it prints.";
 
+/** Why a command has no answer when the app is out of reach. The page says that once, and not for each command. */
+export class Lost extends Error {}
+
 /** @type {{line: string, resolve: (answer: unknown) => void, reject: (error: Error) => void}[]} */
 const unanswered = [];
 /** @type {((line: string) => void) | undefined} */
@@ -39,6 +42,11 @@ let tellMoved = () => {};
 export function onCallMoved(listener) {
   tellMoved = listener;
 }
+
+/** @type {(attach: (listener: Listener) => void) => void} A phone's bundle has its driver, and gives it. */
+export let useDriver;
+/** @type {Promise<(listener: Listener) => void>} */
+const phonesDriver = new Promise((resolve) => (useDriver = resolve));
 
 /** A phone shows its list a moment before the app has started. */
 export function hasStarted() {
@@ -82,7 +90,7 @@ export function isLost() {
 export async function connect(onStatus, onLost) {
   tellStatus = onStatus;
   const isPhone = document.querySelector("meta[name=way-in]");
-  const { attach } = await (isPhone ? import("./phone/driver.js") : import("./laptop.js"));
+  const attach = isPhone ? await phonesDriver : (await import("./laptop.js")).attach;
   attach({
     onOpen(writeLine) {
       [write, whyLost] = [writeLine, undefined];
@@ -106,7 +114,7 @@ export async function connect(onStatus, onLost) {
     },
     onLost(why = LOST) {
       whyLost = why;
-      unanswered.splice(0).forEach(({ reject }) => reject(new Error(why)));
+      unanswered.splice(0).forEach(({ reject }) => reject(new Lost(why)));
       onLost(why);
     },
   });
@@ -126,7 +134,7 @@ export function ask(name, fields, network = viewed) {
   // Half of a surrogate pair is no UTF-8.
   const line = JSON.stringify(input, (_, it) => (typeof it === "string" ? it.toWellFormed() : it));
   return new Promise((resolve, reject) => {
-    if (whyLost) throw new Error(whyLost);
+    if (whyLost) throw new Lost(whyLost);
     unanswered.push({ line, resolve: (answer) => resolve(/** @type {Commands[Name][1]} */ (answer)), reject });
     write?.(line);
   });

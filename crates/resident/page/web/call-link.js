@@ -1,10 +1,11 @@
 // Hands calls to a gateway's own page, whatever the versions of the two:
 //
-//     http://HOST:PORT/#call=WORDS&label=NUMBER[&call=WORDS&label=NUMBER]...[&name=NAME][&latitude=N&longitude=E][&from=SECRET]
+//     http://HOST:PORT/#call=WORDS&label=NUMBER[&call=WORDS&label=NUMBER]...[&name=NAME][&latitude=N&longitude=E][&need=NEED][&from=SECRET]
 //
 // Phones that were put away years ago write this, so every release must read it. It may only gain optional fields.
 
 import { newLabel, status } from "./backend.js";
+import { NEEDS } from "./calls/fields.js";
 import { fromDevice, keepOnDevice } from "./tab.js";
 
 /** @typedef {import("./types.js").Commands["call"][0]} Call */
@@ -29,6 +30,8 @@ export function openCallLink(address, calls) {
   if (calls.some((it) => it.with_name)) fields.set("name", status().me?.name ?? "");
   for (const [axis, degrees] of Object.entries(calls.findLast((it) => it.position)?.position ?? {}))
     fields.set(axis, String(degrees));
+  const need = calls.some((it) => it.details?.need === "life") ? "life" : calls.length === 1 && calls[0].details?.need;
+  if (need) fields.set("need", need);
   const secret = ownWriter() || String(newLabel());
   keepOnDevice(WRITER, { secret });
   fields.set("from", secret);
@@ -48,9 +51,10 @@ export function readCallLink(hash) {
   const [name, labels] = [fields.get("name") ?? "", fields.getAll("label").map(Number)];
   const [latitude, longitude] = ["latitude", "longitude"].map((axis) => parseFloat(fields.get(axis) ?? ""));
   const position = Number.isFinite(latitude + longitude) ? { latitude, longitude } : null;
+  const details = { need: NEEDS.find((need) => need === fields.get("need")) };
   const calls = fields
     .getAll("call")
-    .map((words, at) => ({ words, label: labels[at], with_name: Boolean(name), position }));
+    .map((words, at) => ({ words, label: labels[at], with_name: Boolean(name), position, details }));
   const writer = fields.get("from") || String(labels[0]);
   return { name, writer, calls: calls.filter(({ words, label }) => words && Number.isSafeInteger(label)) };
 }

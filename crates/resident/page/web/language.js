@@ -16,8 +16,9 @@ const PREFETCH_MS = 1000;
 /** @type {Language} */
 export let language = "en";
 export let locale = FORMATS.en;
-/** @type {Record<string, string[]>} */
-let table = {};
+/** @type {Record<string, string[]>} bundle.js fills it in for a walk-up phone's first screen. */
+const BUILT_IN = {};
+let table = BUILT_IN;
 let failedLoads = 0;
 /** @type {(() => void)[]} */
 const listeners = [];
@@ -90,11 +91,11 @@ function watchFixedTexts() {
   }
   for (const node of nodes) {
     const english = node.nodeValue?.trim();
-    if (english) onLanguage(() => (node.nodeValue = t(english)));
+    if (english && !node.parentElement?.closest(".first")) onLanguage(() => (node.nodeValue = t(english)));
   }
 }
 
-watchFixedTexts();
+if (Object.keys(BUILT_IN).length === 0) watchFixedTexts();
 await setLanguage();
 // By the time that someone changes the language, there may be no gateway in reach.
 setTimeout(loadTable, PREFETCH_MS);

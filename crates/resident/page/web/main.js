@@ -4,17 +4,17 @@ import { language, onLanguage, setLanguage, t } from "./language.js";
 import "./presses.js";
 
 import { refreshAlerts } from "./alerts/board.js";
-import { LOST, ask, connect, ownStatus, status, viewed } from "./backend.js";
+import { LOST, Lost, ask, connect, ownStatus, status, viewed } from "./backend.js";
 import { showMyCard } from "./dialogs/card.js";
 import { followCardLink, showAddContact } from "./dialogs/contact.js";
 import { refreshEmergency, showEmergency } from "./dialogs/emergency.js";
 import { showSettings } from "./dialogs/settings.js";
 import { byId, coalesced, setText } from "./dom.js";
 import { showCheckIn } from "./family/check-in.js";
-import { refreshFamily, showFamily } from "./family/screen.js";
-import { showNewGroup } from "./groups/dialogs.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
+import { refreshNotices } from "./notices/board.js";
+import { fetchScreens, loaded, screen } from "./screens.js";
 import { fromTab, keepInTab } from "./tab.js";
 import { isSending } from "./unstored.js";
 import { refreshChat, showReach } from "./views/chat.js";
@@ -54,8 +54,10 @@ const show = coalesced(async () => {
   if (!hasResumed) resumeSends();
   hasResumed = true;
   const { me, gateway, network, turned_away } = status();
+  fetchScreens(show);
   showTrouble();
   refreshAlerts();
+  refreshNotices();
   byId("app").hidden = !me;
   byId("welcome").hidden = Boolean(me);
   if (!me) return showWelcome();
@@ -76,7 +78,8 @@ const show = coalesced(async () => {
   refreshChat();
   refreshList();
   refreshEmergency();
-  refreshFamily();
+  loaded("family")?.refreshFamily();
+  loaded("register")?.refreshRegister();
   tellNews();
   if (earlyPress) {
     actions.get(earlyPress)?.();
@@ -125,13 +128,23 @@ function atHome(act) {
 
 onPress("show-card", atHome(showMyCard));
 onPress("add-contact", atHome(showAddContact));
-onPress("new-group", atHome(showNewGroup));
+onPress(
+  "new-group",
+  atHome(async () => (await screen("groups")).showNewGroup()),
+);
 onPress("use-here", () => ask("use_here", {}));
 onPress("settings", showSettings);
-onPress("family", atHome(showFamily));
+onPress("find", async () => (await screen("register")).showRegister());
+onPress(
+  "family",
+  atHome(async () => (await screen("family")).showFamily()),
+);
 onPress("safe", atHome(showCheckIn));
 onPress("emergency", showEmergency);
-addEventListener("unhandledrejection", ({ reason }) => isConnected && complain(sentence(reason)));
+addEventListener("unhandledrejection", (event) => {
+  if (event.reason instanceof Lost) event.preventDefault();
+  if (isConnected) complain(sentence(event.reason));
+});
 addEventListener("hashchange", show);
 onLanguage(show);
 setInterval(show, REFRESH_MS);

@@ -119,6 +119,9 @@ function isTaken({ state, call }) {
   return state === "delivered" && call?.stage === "taken";
 }
 
+/** @type {Map<string | undefined, () => void>} By tag, for the notifications that a service worker shows */
+const clickHandlers = new Map();
+
 /** @param {Message} message */
 async function tell(message) {
   const { contact, is_emergency } = message;
@@ -154,9 +157,15 @@ export async function notify(title, details, onClick) {
     };
   } catch {
     // Android shows only a service worker's notifications.
+    if (onClick) clickHandlers.set(details.tag, onClick);
     await (await navigator.serviceWorker?.getRegistration())?.showNotification(title, options);
   }
 }
+
+navigator.serviceWorker?.addEventListener(
+  "message",
+  ({ data }) => data?.clicked && clickHandlers.get(data.clicked)?.(),
+);
 
 /** Plain http has none, and nor has iOS outside an installed app. */
 export function notificationState() {

@@ -36,15 +36,23 @@ export function startSiren() {
 export function stopSiren() {
   clearInterval(siren);
   siren = undefined;
+  passMuteSwitch(false);
 }
 
 export function trySiren() {
   play(SIREN);
 }
 
+/** An iPhone's switch mutes all but playback. That stops other apps' sound, so only the siren counts as such. */
+function passMuteSwitch(/** @type {boolean} */ passes) {
+  if ("audioSession" in navigator) Object(navigator.audioSession).type = passes ? "playback" : "auto";
+}
+
 /** @param {typeof CHIME} sound */
-function play({ tones, toneS, volume, wave }) {
+function play(sound) {
   if (isSilenced()) return;
+  const { tones, toneS, volume, wave } = sound;
+  passMuteSwitch(sound === SIREN || Boolean(siren));
   const context = wake();
   tones.forEach((frequency, index) => {
     const start = context.currentTime + index * toneS;

@@ -3,7 +3,408 @@
 
 /** @type {Record<string, string[]>} */
 export default {
+  // The register of who is safe
+  "Ask each person alone, and leave out anyone who must not be found. They are told of no look-up, and only this device can take their record back.":
+    [
+      "Pregunte a cada persona a solas, y omita a quien no deba ser encontrado. No se les avisa de ninguna búsqueda, y solo este dispositivo puede retirar su aviso.",
+      "Mande chak moun poukont li, epi pa mete moun yo pa dwe jwenn. Yo p ap konnen lè yon moun chèche yo, epi se aparèy sa a sèlman ki ka retire enfòmasyon yo.",
+      "请单独询问每个人，不要登记不能被找到的人。有人查询时他们不会收到通知，而且只有这台设备能撤回他们的记录。",
+    ],
+  "Ask a person before you tell anyone where or how they are. They may be hiding from whoever reported them.": [
+    "Pregunte a la persona antes de decirle a nadie dónde o cómo está. Puede estar escondiéndose de quien la reportó.",
+    "Mande moun nan anvan ou di pèsonn ki kote li ye oswa kijan li ye. Li ka ap kache pou moun ki rapòte l la.",
+    "告诉任何人其下落或状况之前，请先征得本人同意。当事人可能正在躲避报告失踪的人。",
+  ],
+  "A nickname will do.": ["Basta con un apodo.", "Yon ti non jwèt ap sifi.", "用昵称也可以。"],
+  "This is a postcard. The post office and the email or phone companies can read it and its answers. Its reader can tell that you are in this region.":
+    [
+      "Esto es una postal. La oficina de correos y las empresas de correo electrónico o de teléfono pueden leerla, y también sus respuestas. Quien la lea puede saber que usted está en esta región.",
+      "Sa a se yon kat postal. Biwo lapòs la ak konpayi imel oswa telefòn yo ka li l, ansanm ak repons li yo. Moun ki li l la ka konnen ou nan zòn sa a.",
+      "这是明信片。邮局以及电子邮件或电话公司都能看到它和它的回信。收信人可以得知您在本地区。",
+    ],
+  "Anyone who knows this number and family word can get these words, your name and your card, which names your home gateway.":
+    [
+      "Cualquiera que sepa este número y esta palabra de familia puede recibir este mensaje, su nombre y su tarjeta, que indica su punto de acceso base.",
+      "Nenpòt moun ki konnen nimewo sa a ak mo sekrè fanmi an ka resevwa mesaj sa a, non ou ak kat ou, ki di ki pwen aksè ki baz ou.",
+      "任何知道此号码和家庭暗号的人都能收到这条留言、您的姓名和名片（上面有您的常用站点）。",
+    ],
+  "The record gives no place, unless you write one here. But someone who can read it and listens to the radio can learn which gateway you posted at.":
+    [
+      "El aviso no indica ningún lugar, salvo que usted lo escriba aquí. Pero quien pueda leerlo y escuche la radio puede saber en qué punto de acceso lo publicó.",
+      "Li pa di ki kote ou ye, sof si ou ekri sa isit la. Men yon moun ki ka li l epi k ap koute radyo a ka konnen nan ki pwen aksè ou te pibliye l.",
+      "记录不含地点，除非您在此写明。但能读到记录并监听无线电的人，可以得知您是在哪个接入点登记的。",
+    ],
+  "Anyone who knows or guesses your number can read this, and learns that you are in this region. Someone may be waiting for it already. If someone must not find you, don’t post, or use a new family word that they have never known.":
+    [
+      "Cualquiera que sepa o adivine su número puede leer esto, y sabrá que usted está en esta región. Puede que alguien ya lo esté esperando. Si alguien no debe encontrarle, no publique, o use una palabra de familia nueva que esa persona nunca haya sabido.",
+      "Nenpòt moun ki konnen oswa ki devine nimewo ou ka li sa, epi l ap konnen ou nan zòn sa a. Yon moun ka deja ap tann li. Si gen yon moun ki pa dwe jwenn ou, pa pibliye, oswa sèvi ak yon nouvo mo sekrè fanmi li pa t janm konnen.",
+      "任何知道或猜到您号码的人都能读到此内容，并得知您在本地区。可能已经有人在等这条记录。如果有人绝不能找到您，请不要登记，或使用对方从不知道的新家庭暗号。",
+    ],
+  "People outside the region may be able to ask for it through the post office.": [
+    "Es posible que personas de fuera de la región puedan pedirlo a través de la oficina de correos.",
+    "Moun andeyò rejyon an ka petèt mande l atravè biwo lapòs la.",
+    "本地区以外的人也可能通过邮局查询它。",
+  ],
+  "Write a postcard": ["Escribir una postal", "Ekri yon kat postal", "写明信片"],
+  Postcard: ["Postal", "Kat postal", "明信片"],
+  Postcards: ["Postales", "Kat postal yo", "明信片"],
+  "Answer to a postcard": ["Respuesta a una postal", "Repons pou yon kat postal", "明信片的回信"],
+  "Answer, without its file or its end": [
+    "Respuesta, sin su archivo o su final",
+    "Repons, san fichye li oswa fen li",
+    "回信（缺少附件或结尾）",
+  ],
+  "Handed to the mail server": ["Entregada al servidor de correo", "Remèt bay sèvè imel la", "已交给邮件服务器"],
+  "Handed to the SMS gateway": ["Entregada a la pasarela de SMS", "Remèt bay pasrèl SMS la", "已交给短信网关"],
+  "It has left the post office. Only an answer can tell that it arrived.": [
+    "Ya salió de la oficina de correos. Solo una respuesta puede confirmar que llegó.",
+    "Li kite biwo lapòs la. Se sèl yon repons ki ka di si l rive.",
+    "它已离开邮局。只有收到回信才能知道是否送达。",
+  ],
+  Returned: ["Devuelta", "Retounen", "已退回"],
+  "A mail server could not deliver it. Check the address.": [
+    "Un servidor de correo no pudo entregarla. Revise la dirección.",
+    "Yon sèvè imel pa t ka remèt li. Verifye adrès la.",
+    "邮件服务器无法投递。请检查地址。",
+  ],
+  "This address or number was refused. Check it.": [
+    "Esta dirección o número fue rechazado. Revíselo.",
+    "Yo refize adrès oswa nimewo sa a. Verifye l.",
+    "这个地址或号码被拒收。请检查。",
+  ],
+  "The post office can’t send to this kind of address or number.": [
+    "La oficina de correos no puede enviar a este tipo de dirección o número.",
+    "Biwo lapòs la pa ka voye nan kalite adrès oswa nimewo sa a.",
+    "邮局无法发往这类地址或号码。",
+  ],
+  "The post office’s limit for one day has been reached.": [
+    "Se alcanzó el límite diario de la oficina de correos.",
+    "Limit biwo lapòs la pou yon jou rive.",
+    "已达到邮局的每日限额。",
+  ],
+  "They have asked for no more postcards.": [
+    "Esta persona pidió no recibir más postales.",
+    "Moun nan mande pou pa resevwa kat postal ankò.",
+    "对方已要求不再接收明信片。",
+  ],
+  "At the post office": ["En la oficina de correos", "Nan biwo lapòs la", "在邮局"],
+  "The post office has it, and has not said that it has gone. It may have no internet.": [
+    "La oficina de correos la tiene y no ha dicho que haya salido. Puede que no tenga internet.",
+    "Biwo lapòs la genyen l, e li poko di si l pati. Li ka pa gen entènèt.",
+    "邮局已收到，但尚未告知已发出。邮局可能没有互联网。",
+  ],
+  "this network has no post office": [
+    "esta red no tiene oficina de correos",
+    "rezo sa a pa gen biwo lapòs",
+    "本网络没有邮局",
+  ],
+  "a postcard can carry only words, and no emergency": [
+    "una postal solo puede llevar palabras, y ninguna emergencia",
+    "yon kat postal ka pote sèlman mo, li pa ka pote ijans",
+    "明信片只能写文字，不能用于紧急求助",
+  ],
+  "this is too long for one postcard; send it in parts": [
+    "es demasiado largo para una postal; envíelo por partes",
+    "sa a twò long pou yon sèl kat postal; voye l an plizyè moso",
+    "内容太长，一张明信片写不下；请分几次发送",
+  ],
+  "Begin a foreign number with + and its country code.": [
+    "Empiece un número extranjero con + y el código del país.",
+    "Kòmanse yon nimewo lòt peyi ak + ak kòd peyi a.",
+    "外国号码请以 + 和国家代码开头。",
+  ],
+  "which country is this number in? Type it with + and the country code": [
+    "¿de qué país es este número? Escríbalo con + y el código del país",
+    "nan ki peyi nimewo sa a ye? Ekri l ak + ak kòd peyi a",
+    "这个号码是哪个国家的？请加上 + 和国家代码",
+  ],
+  "Report as missing": ["Denunciar su desaparición", "Rapòte li disparèt", "报告失踪"],
+  "Missing people": ["Personas desaparecidas", "Moun ki disparèt", "失踪人员"],
+  "Keep my identity in a passkey": [
+    "Guardar mi identidad en una llave de acceso",
+    "Kenbe idantite m nan yon kle aksè",
+    "把我的身份保存在通行密钥中",
+  ],
+  "Restore from a passkey": ["Restaurar con una llave de acceso", "Restore ak yon kle aksè", "用通行密钥恢复"],
+  "No passkey was used. Try again, or go on without one.": [
+    "No se usó ninguna llave de acceso. Inténtelo de nuevo o siga sin ella.",
+    "Pa gen kle aksè ki sèvi. Eseye ankò, oswa kontinye san li.",
+    "没有使用通行密钥。请重试，或不用它继续。",
+  ],
+  "This device’s passkeys can’t keep this identity. Save a backup instead.": [
+    "Las llaves de acceso de este dispositivo no pueden guardar esta identidad. Guarde una copia de seguridad.",
+    "Kle aksè aparèy sa a pa ka kenbe idantite sa a. Fè yon sovgad pito.",
+    "此设备的通行密钥无法保存这个身份。请改为保存备份。",
+  ],
+  "If the browser erases this app, a passkey brings back your identity, though not your messages. Whoever can use your passkeys can then pose as you, and your phone may copy them to your account.":
+    [
+      "Si el navegador borra esta app, una llave de acceso recupera su identidad, pero no sus mensajes. Quien pueda usar sus llaves de acceso podrá hacerse pasar por usted, y su teléfono puede copiarlas a su cuenta.",
+      "Si navigatè a efase aplikasyon sa a, yon kle aksè ap remèt ou idantite w, men se pa mesaj ou yo. Nenpòt moun ki ka sèvi ak kle aksè w yo ap ka pase pou ou, e telefòn ou ka kopye yo nan kont ou.",
+      "如果浏览器清除了本应用，通行密钥可以找回您的身份，但找不回消息。能使用您通行密钥的人就能冒充您，手机也可能把它们同步到您的账户。",
+    ],
+  "Stop using any other device that has this identity: it lives on one at a time.": [
+    "Deje de usar cualquier otro dispositivo con esta identidad: solo vive en uno a la vez.",
+    "Sispann sèvi ak nenpòt lòt aparèy ki gen idantite sa a: li rete sou yon sèl alafwa.",
+    "请停用其他带有此身份的设备：一个身份同时只能在一台设备上使用。",
+  ],
+  "this passkey holds no identity for this network": [
+    "esta llave de acceso no guarda ninguna identidad de esta red",
+    "kle aksè sa a pa gen idantite pou rezo sa a",
+    "此通行密钥没有保存本网络的身份",
+  ],
+  "Missing: {name} ({who})": [
+    "Persona desaparecida: {name} ({who})",
+    "Disparèt: {name} ({who})",
+    "失踪：{name}（{who}）",
+  ],
+  "The report about {name} ({who}) is closed": [
+    "La denuncia sobre {name} ({who}) está cerrada",
+    "Rapò sou {name} ({who}) a fèmen",
+    "关于 {name}（{who}）的报告已结案",
+  ],
+  "This goes to the nearest dispatchers as an ordinary message. If a life is at risk, press Emergency.": [
+    "Esto llega a los despachadores más cercanos como un mensaje normal. Si hay una vida en peligro, pulse Emergencia.",
+    "Sa a pral jwenn operatè ki pi pre yo kòm yon mesaj òdinè. Si lavi yon moun an danje, peze Ijans.",
+    "这将作为普通消息发给最近的调度员。如有生命危险，请按紧急求助按钮。",
+  ],
+  "Their name": ["Nombre de la persona", "Non moun nan", "对方姓名"],
+  "Where may they be, and how would one know them?": [
+    "¿Dónde puede estar y cómo se le reconoce?",
+    "Ki kote li ka ye, e kijan pou rekonèt li?",
+    "对方可能在哪里？有什么特征？",
+  ],
+  "Close the report": ["Cerrar la denuncia", "Fèmen rapò a", "结案"],
+  "Close it only if you know what has become of everyone who is named here.": [
+    "Ciérrela solo si sabe qué fue de cada persona nombrada aquí.",
+    "Fèmen l sèlman si ou konnen sa ki rive chak moun ki gen non yo la a.",
+    "只有在您确知此处每个人的下落时，才应结案。",
+  ],
+  "Open: {count}. Of those, reported safe: {safe}.": [
+    "Abiertas: {count}. De ellas, con aviso de que están bien: {safe}.",
+    "Ki louvri: {count}. Pami yo, sa yo rapòte anfòm: {safe}.",
+    "未结案：{count}。其中据报平安：{safe}。",
+  ],
+  "this network has no other desk to report to": [
+    "esta red no tiene otra central a la que avisar",
+    "rezo sa a pa gen lòt sant pou rapòte sa",
+    "此网络没有其他可接收报告的调度台",
+  ],
+  "Your record": ["Su aviso", "Sa ou pibliye", "您的记录"],
+  "Find someone": ["Buscar a alguien", "Chèche yon moun", "寻人"],
+  "Look in the register": ["Buscar en el registro", "Gade nan rejis la", "在登记簿中查找"],
+  "There is news in the register": ["Hay novedades en el registro", "Gen nouvèl nan rejis la", "登记簿有新消息"],
+  "No contact has that name. The register needs a phone number or an email address.": [
+    "Ningún contacto tiene ese nombre. El registro necesita un teléfono o un correo electrónico.",
+    "Okenn kontak pa gen non sa a. Rejis la bezwen yon nimewo telefòn oswa yon imèl.",
+    "没有这个名字的联系人。登记簿需要电话号码或电子邮箱。",
+  ],
+  "Name, phone number or email address": [
+    "Nombre, teléfono o correo electrónico",
+    "Non, nimewo telefòn oswa imèl",
+    "姓名、电话号码或电子邮箱",
+  ],
+  "They are told that someone looked, and not who.": [
+    "A esa persona se le avisa que alguien la buscó, pero no quién.",
+    "Y ap di moun nan yon moun te chèche l, men yo p ap di kiyès.",
+    "对方会知道有人查找过，但不知道是谁。",
+  ],
+  "Family word, if you have one": [
+    "Palabra de familia, si tiene una",
+    "Mo sekrè fanmi an, si ou genyen youn",
+    "家庭暗号（如有）",
+  ],
+  "Look up": ["Consultar", "Chèche", "查找"],
+  "Post that I’m safe": ["Publicar que estoy bien", "Pibliye mwen anfòm", "登记报平安"],
+  "Post a list": ["Publicar una lista", "Pibliye yon lis", "登记名单"],
+  "Waiting for a gateway of your own network": [
+    "Esperando un punto de acceso de su propia red",
+    "L ap tann yon pwen aksè nan pwòp rezo ou",
+    "正在等待您本网络的接入点",
+  ],
+  "This gateway has reached a limit. The app keeps trying.": [
+    "Este punto de acceso llegó a un límite. La aplicación sigue intentándolo.",
+    "Pwen aksè sa a rive nan yon limit. Aplikasyon an ap kontinye eseye.",
+    "此接入点已达到限额。应用会继续尝试。",
+  ],
+  "On its way to the register": ["En camino al registro", "Li sou wout pou rejis la", "正在送往登记簿"],
+  "No record so far. That says nothing of how they are. Any that comes will show here.": [
+    "Aún no hay ningún aviso. Eso no dice nada de cómo está. Si llega uno, aparecerá aquí.",
+    "Poko gen anyen. Sa pa di anyen sou jan moun nan ye. Si gen yon nouvèl, l ap parèt isit la.",
+    "目前没有记录。这不说明对方的状况。有记录时会显示在这里。",
+  ],
+  "Stop looking": ["Dejar de buscar", "Sispann chèche", "停止查找"],
+  "Left in the register. An answer comes as a new conversation.": [
+    "Quedó en el registro. La respuesta llegará como una conversación nueva.",
+    "Li nan rejis la. Repons lan ap vini kòm yon nouvo konvèsasyon.",
+    "已留在登记簿。回复会作为新对话出现。",
+  ],
+  "Leave a message": ["Dejar un mensaje", "Kite yon mesaj", "留言"],
+  "Reported safe": ["Informan que está bien", "Yo rapòte li anfòm", "据报平安"],
+  "Posted from the card of your contact {name}": [
+    "Publicado con la tarjeta de su contacto {name}",
+    "Pibliye ak kat kontak ou {name}",
+    "由您的联系人 {name} 的名片登记",
+  ],
+  "Posted by someone who knows the family word": [
+    "Publicado por alguien que sabe la palabra de familia",
+    "Pibliye pa yon moun ki konnen mo sekrè fanmi an",
+    "由知道家庭暗号的人登记",
+  ],
+  "Not verified, and second-hand. Anyone could have posted this.": [
+    "Sin verificar y de segunda mano. Cualquiera pudo publicarlo.",
+    "Li pa verifye, e se yon lòt moun ki di l. Nenpòt moun te ka pibliye sa.",
+    "未经核实，且为他人代登。任何人都可能发布此内容。",
+  ],
+  "Not verified. Anyone could have posted this.": [
+    "Sin verificar. Cualquiera pudo publicarlo.",
+    "Li pa verifye. Nenpòt moun te ka pibliye sa.",
+    "未经核实。任何人都可能发布此内容。",
+  ],
+  "Take back": ["Retirar", "Retire l", "撤回"],
+  "Take all back": ["Retirar todo", "Retire tout", "全部撤回"],
+  "In the register, for those who know the family word": [
+    "En el registro, para quienes saben la palabra de familia",
+    "Nan rejis la, pou moun ki konnen mo sekrè fanmi an",
+    "已登记，知道家庭暗号的人可见",
+  ],
+  "In the register, for anyone who knows this number or address": [
+    "En el registro, para cualquiera que sepa este número o correo",
+    "Nan rejis la, pou nenpòt moun ki konnen nimewo oswa imèl sa a",
+    "已登记，知道此号码或邮箱的人均可见",
+  ],
+  "Being taken back. It may still be read until this line goes.": [
+    "Se está retirando. Aún se puede leer hasta que desaparezca esta línea.",
+    "L ap retire. Moun ka toujou li l jiskaske liy sa a disparèt.",
+    "正在撤回。此行消失之前，别人仍可能读到。",
+  ],
+  "Look-ups by others: {count}": [
+    "Consultas de otras personas: {count}",
+    "Konbyen fwa lòt moun chèche l: {count}",
+    "他人查找次数：{count}",
+  ],
+  "Anyone could have left this, under any name. If you write to them they get your card, which names your home gateway, and they can learn which gateway you are at.":
+    [
+      "Cualquiera pudo dejar esto, con cualquier nombre. Si le escribe, recibirá su tarjeta, que indica su punto de acceso base, y podrá saber en qué punto de acceso está usted.",
+      "Nenpòt moun te ka kite sa, sou nenpòt non. Si ou ekri l, l ap resevwa kat ou, ki di ki pwen aksè ki baz ou, epi li ka konnen nan ki pwen aksè ou ye.",
+      "任何人都可能用任何名字留下这条留言。如果您给对方写信，对方会得到您的名片（上面有您的常用站点），并可得知您所在的接入点。",
+    ],
+  "Posted for others: {count}. In the register: {done}.": [
+    "Publicados por cuenta de otros: {count}. En el registro: {done}.",
+    "Pibliye pou lòt moun: {count}. Nan rejis la: {done}.",
+    "代他人登记：{count}。已入登记簿：{done}。",
+  ],
+  "Nobody will find these people in the register through your lists.": [
+    "Nadie encontrará a estas personas en el registro por medio de sus listas.",
+    "Pèsonn p ap jwenn moun sa yo nan rejis la grasa lis ou yo.",
+    "别人将无法再通过您的名单在登记簿中找到这些人。",
+  ],
+  "Your phone number or email address": [
+    "Su teléfono o correo electrónico",
+    "Nimewo telefòn ou oswa imèl ou",
+    "您的电话号码或电子邮箱",
+  ],
+  "Then only those who know the word can find the record.": [
+    "Así, solo quienes sepan la palabra podrán encontrar el aviso.",
+    "Konsa, se sèlman moun ki konnen mo a ki ka jwenn li.",
+    "这样只有知道暗号的人才能找到此记录。",
+  ],
+  "It lasts 30 days, or until you take it back on this device. No desk is told.": [
+    "Dura 30 días, o hasta que lo retire en este dispositivo. No se avisa a ninguna central.",
+    "Li dire 30 jou, oswa jiskaske ou retire l sou aparèy sa a. Okenn sant p ap konnen.",
+    "有效期 30 天，或直到您在此设备上撤回。不会通知任何调度台。",
+  ],
+  Post: ["Publicar", "Pibliye", "登记"],
+  "Anyone who posts under this number gets these words, your name and your card, which names your home gateway.": [
+    "Cualquiera que publique con este número recibirá este mensaje, su nombre y su tarjeta, que indica su punto de acceso base.",
+    "Nenpòt moun ki pibliye sou nimewo sa a ap resevwa mesaj sa a, non ou ak kat ou, ki di ki pwen aksè ki baz ou.",
+    "任何用此号码登记的人都会收到这条留言、您的姓名和名片（上面有您的常用站点）。",
+  ],
+  "Line {line} is left out: {why}": [
+    "Se omite la línea {line}: {why}",
+    "Liy {line} pa ladan: {why}",
+    "第 {line} 行未登记：{why}",
+  ],
+  "Each of these people has agreed": [
+    "Cada una de estas personas dio su consentimiento",
+    "Chak moun sa yo dakò",
+    "这些人均已同意",
+  ],
+  "Numbers and addresses to post: {count}": [
+    "Números y correos por publicar: {count}",
+    "Nimewo ak imèl pou pibliye: {count}",
+    "待登记的号码和邮箱：{count}",
+  ],
+  "Choose a CSV file with the columns Name, Phone or Email, and Agreed. Anyone who knows a number can then read that its owner was reported safe in this region. No shelter is named.":
+    [
+      "Elija un archivo CSV con las columnas Nombre, Teléfono o Correo, y Acepta. Cualquiera que sepa un número podrá leer que se informó que su titular está bien en esta región. No se nombra ningún refugio.",
+      "Chwazi yon fichye CSV ki gen kolòn Non, Telefòn oswa Imèl, ak Dakò. Nenpòt moun ki konnen yon nimewo ap ka li yo rapòte mèt li anfòm nan zòn sa a. Yo pa bay non okenn abri.",
+      "请选择一个含有“姓名”、“电话”或“邮箱”、以及“同意”各列的 CSV 文件。之后，任何知道号码的人都能读到其主人据报在本地区平安。不会写明避难所。",
+    ],
+  "Choose a file": ["Elegir un archivo", "Chwazi yon fichye", "选择文件"],
+  "this is not a phone number or an email address": [
+    "esto no es un teléfono ni un correo electrónico",
+    "sa a pa yon nimewo telefòn ni yon imèl",
+    "这不是电话号码或电子邮箱",
+  ],
+  "this number is too short; give its area code or its country code": [
+    "este número es muy corto; añada el código de área o de país",
+    "nimewo sa a twò kout; mete kòd zòn nan oswa kòd peyi a",
+    "此号码太短；请加上区号或国家代码",
+  ],
+  "this has too many digits for one phone number": [
+    "tiene demasiados dígitos para un solo teléfono",
+    "li gen twòp chif pou yon sèl nimewo telefòn",
+    "位数太多，不是一个电话号码",
+  ],
+  "this is not one whole email address, such as ana@example.org": [
+    "esto no es un solo correo completo, como ana@example.org",
+    "sa a pa yon sèl imèl konplè, tankou ana@example.org",
+    "这不是一个完整的电子邮箱，例如 ana@example.org",
+  ],
+  "this app has too many records and look-ups; take some back first": [
+    "esta aplicación tiene demasiados avisos y consultas; retire algunos primero",
+    "aplikasyon sa a gen twòp piblikasyon ak rechèch; retire kèk anvan",
+    "此应用的记录和查找太多；请先撤回一些",
+  ],
+  "your record has a family word; give it again, or take that record back before you post one that anyone can read": [
+    "su aviso tiene una palabra de familia; escríbala de nuevo, o retire ese aviso antes de publicar uno que cualquiera pueda leer",
+    "sa ou pibliye a gen yon mo sekrè fanmi; mete mo a ankò, oswa retire sa ou pibliye a anvan ou mete youn nenpòt moun ka li",
+    "您的记录设有家庭暗号；请再次输入，或先撤回该记录，再发布任何人都能读到的记录",
+  ],
+  "a family word needs 4 to 200 letters or digits": [
+    "una palabra de familia necesita de 4 a 200 letras o dígitos",
+    "yon mo sekrè fanmi bezwen 4 a 200 lèt oswa chif",
+    "家庭暗号需要 4 到 200 个字母或数字（或至少两个汉字）",
+  ],
+  "a record needs a name": ["un aviso necesita un nombre", "li bezwen yon non", "记录需要姓名"],
+  "this app has no such record or look-up": [
+    "esta aplicación no tiene ese aviso ni esa consulta",
+    "aplikasyon sa a pa gen piblikasyon ni rechèch sa a",
+    "此应用没有这条记录或查找",
+  ],
+  "this file is not text that the app can read; save the sheet as CSV UTF-8": [
+    "la aplicación no puede leer este archivo; guarde la hoja como CSV UTF-8",
+    "aplikasyon an pa ka li fichye sa a; anrejistre fèy la kòm CSV UTF-8",
+    "应用无法读取此文件；请将表格另存为 CSV UTF-8",
+  ],
+  "the sheet needs a row of headings with Name, Phone or Email, and Agreed": [
+    "la hoja necesita una fila de títulos con Nombre, Teléfono o Correo, y Acepta",
+    "fèy la bezwen yon liy tit ak Non, Telefòn oswa Imèl, ak Dakò",
+    "表格需要一行标题，含“姓名”、“电话”或“邮箱”、以及“同意”",
+  ],
+  "the column Agreed does not say yes": ["la columna Acepta no dice sí", "kolòn Dakò a pa di wi", "“同意”一列未填“是”"],
+  "a list may have 2,000 numbers and addresses; split it": [
+    "una lista puede tener 2000 números y correos; divídala",
+    "yon lis ka gen 2 000 nimewo ak imèl; separe l",
+    "一份名单最多可有 2000 个号码和邮箱；请拆分",
+  ],
+
   // Groups
+  "only the app repeats an emergency": [
+    "solo la aplicación repite una emergencia",
+    "se sèlman aplikasyon an ki repete yon ijans",
+    "只有应用本身才能重发紧急消息",
+  ],
   "A link is slow or down: texts over it take {span}": [
     "Un enlace está lento o caído: los textos que lo usan tardan {span}",
     "Yon lyen dousman oswa an pàn: mesaj ki pase ladan l pran {span}",
@@ -50,10 +451,48 @@ export default {
     "Demann pwovizyon mwen te fè anvan an fini",
     "我之前的物资请求已结束",
   ],
-  "This app was restored from a backup, so this may be out of date. Ask them.": [
-    "Esta aplicación se restauró de una copia de seguridad, así que esto puede estar desactualizado. Pregúntele.",
-    "Yo te retabli aplikasyon sa a ak yon sovgad, donk sa a ka pa ajou. Mande li.",
-    "此应用已从备份恢复，这些信息可能已过时。请询问对方。",
+  "Not confirmed by {names}": ["Sin confirmar por {names}", "{names} poko konfime l", "{names} 尚未确认"],
+  "Blocks that you made since your backup may be missing, as no gateway has told this app of them yet.": [
+    "Pueden faltar los bloqueos que hizo después de su copia de seguridad, porque ningún punto de acceso ha informado aún de ellos a esta aplicación.",
+    "Moun ou te bloke apre sovgad ou a ka pa bloke ankò, paske okenn pwen aksè poko di aplikasyon sa a anyen sou sa.",
+    "您在备份之后设置的屏蔽可能缺失，因为还没有接入点将其告知此应用。",
+  ],
+  "This app can’t tell how long it has been, so the time may have run out.": [
+    "Esta aplicación no puede saber cuánto tiempo ha pasado, así que el plazo puede haber vencido.",
+    "Aplikasyon sa a pa ka konnen konbyen tan ki pase, donk delè a ka fini.",
+    "此应用无法判断已过去多久，期限可能已到。",
+  ],
+  "A message has not come.": ["Un mensaje no ha llegado.", "Yon mesaj pa rive.", "有一条消息尚未到达。"],
+  "{count} messages have not come.": [
+    "{count} mensajes no han llegado.",
+    "{count} mesaj pa rive.",
+    "有 {count} 条消息尚未到达。",
+  ],
+  "A browser can erase this app’s identity and messages, as in a private tab or after a week unused. If you have started before, it may have: look first in the browser that you used.":
+    [
+      "Un navegador puede borrar la identidad y los mensajes de esta aplicación, por ejemplo en una pestaña privada o tras una semana sin uso. Si ya había empezado, puede que los haya borrado: busque primero en el navegador que usó.",
+      "Yon navigatè ka efase idantite ak mesaj aplikasyon sa a, tankou nan yon onglè prive oswa apre yon semèn san sèvi. Si ou te deja kòmanse, li ka efase yo: gade anvan nan navigatè ou te itilize a.",
+      "浏览器可能会清除此应用的身份和消息，例如在无痕标签页中或一周未使用后。如果您以前用过，它们可能已被清除：请先到您用过的浏览器中查看。",
+    ],
+  "My earlier emergency, sent again": [
+    "Mi emergencia anterior, enviada de nuevo",
+    "Ijans mwen te voye anvan an, voye ankò",
+    "我之前的紧急求助，再次发送",
+  ],
+  "Something that they sent while blocked was thrown away, so this may be out of date.": [
+    "Se descartó algo que envió durante el bloqueo, así que esto puede estar desactualizado.",
+    "Yo te jete yon bagay li te voye pandan li te bloke, donk sa a ka pa ajou.",
+    "对方在被屏蔽期间发来的内容已被丢弃，这些信息可能已过时。",
+  ],
+  "They may still see a call of yours that this app’s backup lacks.": [
+    "Puede que aún vea una petición suya que falta en la copia de seguridad de esta aplicación.",
+    "Li ka toujou wè yon demann ou te fè ki pa nan sovgad aplikasyon sa a.",
+    "对方可能仍会看到您的某条求助，而此应用的备份中没有它。",
+  ],
+  "This app was restored, or another device had your identity, so this may be out of date.": [
+    "Esta aplicación se restauró, u otro dispositivo tuvo su identidad, así que esto puede estar desactualizado.",
+    "Yo te retabli aplikasyon sa a, oswa yon lòt aparèy te gen idantite ou, donk sa a ka pa ajou.",
+    "此应用已恢复，或您的身份曾在其他设备上使用，这些信息可能已过时。",
   ],
   "A message that you deleted": ["Un mensaje que usted borró", "Yon mesaj ou te efase", "一条您已删除的消息"],
   "{names} will hear only that your earlier call for supplies is over.": [
@@ -169,6 +608,17 @@ export default {
     "Ou pa gen lòt kontak pou chwazi. Ajoute youn anvan.",
     "没有其他联系人可选。请先添加联系人。",
   ],
+  "Says they are a member. Not confirmed": [
+    "Dice que es miembro. Sin confirmar",
+    "Li di li se manm. Sa pa konfime",
+    "自称是成员，尚未确认",
+  ],
+  "This list may lack {names}, who won’t get what you write. That is only their own word, and some member has not answered. See Group details.":
+    [
+      "Puede que en esta lista falte {names}, que no recibirá lo que usted escriba. Es solo su propia palabra, y algún miembro no ha respondido. Vea los detalles del grupo.",
+      "Lis sa a ka manke {names}, ki p ap resevwa sa ou ekri. Se pawòl pa yo sèlman, epi gen yon manm ki poko reponn. Gade detay gwoup la.",
+      "此名单可能缺少 {names}，对方收不到您写的内容。这只是对方自己的说法，而且有成员尚未回应。请查看群组详情。",
+    ],
   "You are not on their list": ["Usted no está en su lista", "Ou pa sou lis li", "您不在对方的名单上"],
   "They keep what they have. Each member stops sending to them on hearing of this.": [
     "Conserva lo que ya tiene. Cada miembro deja de enviarle mensajes al enterarse.",
@@ -211,6 +661,11 @@ export default {
     "Abrir la página del punto de acceso y escribir allí la llamada de nuevo",
     "Louvri paj pwen aksè a, epi ekri apèl la ankò la",
     "打开接入点的页面，并在那里重新填写求助内容",
+  ],
+  "A new version of the app has arrived.": [
+    "Ha llegado una nueva versión de la app.",
+    "Yon nouvo vèsyon aplikasyon an rive.",
+    "应用的新版本已送达。",
   ],
   "This gateway is of an older version. To call for help through it, open this address in a private tab.": [
     "Este punto de acceso tiene una versión anterior. Para pedir ayuda a través de él, abra esta dirección en una pestaña privada.",
@@ -675,10 +1130,152 @@ export default {
   "Taken by {name}": ["Tomada por {name}", "{name} pran l", "{name} 已接手"],
   "Taken twice: {names}": ["Tomada dos veces: {names}", "Pran de fwa: {names}", "重复接手：{names}"],
   "Closed by {name}": ["Cerrada por {name}", "{name} fèmen l", "由 {name} 结束"],
-  "New calls, oldest first": [
-    "Llamadas nuevas, las más antiguas primero",
-    "Nouvo apèl, pi ansyen an premye",
-    "新求助（最早的在前）",
+  "Life at risk": ["Vida en peligro", "Lavi an danje", "有生命危险"],
+  "A life is at risk": ["Hay una vida en peligro", "Gen yon lavi ki an danje", "有人有生命危险"],
+  Ordinary: ["Normal", "Nòmal", "一般"],
+  "Can wait": ["Puede esperar", "Ka tann", "可以等"],
+  Medicine: ["Medicinas", "Medikaman", "药品"],
+  "Water, food or fuel": ["Agua, comida o combustible", "Dlo, manje oswa gaz", "水、食物或燃料"],
+  "A ride": ["Transporte", "Transpò", "交通工具"],
+  Information: ["Información", "Enfòmasyon", "咨询"],
+  "If it can wait, choose…": ["Si puede esperar, elija…", "Si sa ka tann, chwazi…", "如果可以等，请选择…"],
+  "A need that can wait": ["Algo que puede esperar", "Yon bezwen ki ka tann", "可以等的需求"],
+  Rank: ["Prioridad", "Priyorite", "优先级"],
+  "All calls": ["Todas", "Tout apèl", "全部求助"],
+  "Show only": ["Mostrar solo", "Montre sèlman", "只显示"],
+  "Add a note": ["Añadir una nota", "Ajoute yon nòt", "添加备注"],
+  "Add the note": ["Añadir la nota", "Ajoute nòt la", "保存备注"],
+  Note: ["Nota", "Nòt", "备注"],
+  "Every dispatcher who has this call sees it. The caller doesn’t.": [
+    "La ve todo operador que tenga esta llamada. Quien llama, no.",
+    "Tout operatè ki gen apèl sa a wè l. Moun ki rele a pa wè l.",
+    "持有此求助的调度员都能看到，求助者看不到。",
+  ],
+  "Send a crew": ["Enviar un equipo", "Voye yon ekip", "派出救援队"],
+  "Add a crew’s card as a contact first.": [
+    "Añada primero la tarjeta de un equipo como contacto.",
+    "Ajoute kat yon ekip kòm kontak anvan.",
+    "请先把救援队的名片添加为联系人。",
+  ],
+  "They get the caller’s name, words and place. Their conversation shows whether it has arrived.": [
+    "Reciben el nombre, las palabras y el lugar de quien llamó. Su conversación indica si ha llegado.",
+    "Y ap resevwa non, mo ak kote moun ki rele a. Konvèsasyon yo a montre si li rive.",
+    "他们会收到求助者的姓名、内容和位置。与他们的对话会显示是否已送达。",
+  ],
+  Crew: ["Equipo", "Ekip", "救援队"],
+  "Send the job": ["Enviar la tarea", "Voye travay la", "发送任务"],
+  "On our way": ["Vamos en camino", "Nou sou wout", "我们正在赶去"],
+  "Job done": ["Tarea terminada", "Travay la fini", "任务已完成"],
+  "Export events": ["Exportar eventos", "Ekspòte evènman yo", "导出事件"],
+  "Job sent to {name}": ["Tarea enviada a {name}", "Travay la voye bay {name}", "任务已发给 {name}"],
+  "a job can go only to a contact": [
+    "una tarea solo puede enviarse a un contacto",
+    "yon travay ka ale sèlman bay yon kontak",
+    "任务只能发给联系人",
+  ],
+  "this call is not open": ["esta llamada no está abierta", "apèl sa a pa louvri", "此求助已结束"],
+  "this message is not a job": ["este mensaje no es una tarea", "mesaj sa a se pa yon travay", "此消息不是任务"],
+  "{name} is on the way": ["{name} va en camino", "{name} sou wout", "{name} 正在赶去"],
+  "{name} has finished": ["{name} ha terminado", "{name} fini", "{name} 已完成"],
+  "A former dispatcher’s key closed this call. Anyone might have that key, so check with the caller.": [
+    "La clave de un antiguo operador cerró esta llamada. Cualquiera podría tener esa clave, así que confírmelo con quien llamó.",
+    "Kle yon ansyen operatè fèmen apèl sa a. Nenpòt moun ka gen kle sa a, donk verifye ak moun ki rele a.",
+    "此求助被一位前调度员的密钥关闭。任何人都可能持有该密钥，请向求助者核实。",
+  ],
+  "Closed by {name}, who is no longer listed": [
+    "Cerrada por {name}, que ya no figura en la lista",
+    "{name} fèmen l, men li pa sou lis la ankò",
+    "由已不在名单上的 {name} 关闭",
+  ],
+  "only at this desk": ["solo en este puesto", "sèlman nan biwo sa a", "仅本调度台可见"],
+  "From someone who is no longer a dispatcher": [
+    "De alguien que ya no es operador",
+    "Soti nan yon moun ki pa operatè ankò",
+    "来自已不再是调度员的人",
+  ],
+  "Clocks disagreed, so this call may be older than it seems.": [
+    "Los relojes no coincidían, así que esta llamada puede ser más antigua de lo que parece.",
+    "Revèy yo pa t dakò, kidonk apèl sa a ka pi ansyen pase jan li parèt la.",
+    "时钟不一致，此求助可能比显示的更早。",
+  ],
+  "This screen can’t be loaded until a gateway is in reach.": [
+    "Esta pantalla no se puede cargar hasta que haya un punto de acceso al alcance.",
+    "Ekran sa a pa ka chaje toutotan pa gen pwen aksè toupre.",
+    "连接到网关后才能加载此页面。",
+  ],
+  "Do you need help?": ["¿Necesita ayuda?", "Èske ou bezwen èd?", "需要帮助吗？"],
+  "Tell the dispatch desk": ["Dígaselo a la central de emergencias", "Di sant ijans lan", "告诉调度台"],
+  "Name (optional)": ["Nombre (opcional)", "Non (si ou vle)", "姓名（可不填）"],
+  "Call for help": ["Pedir ayuda", "Mande sekou", "求助"],
+  "Change it": ["Cambiarla", "Chanje l", "修改"],
+  Loading: ["Cargando", "Ap chaje", "正在加载"],
+  "The app is loading: {percent}%.": [
+    "La aplicación se está cargando: {percent}%.",
+    "Aplikasyon an ap chaje: {percent}%.",
+    "应用正在加载：{percent}%。",
+  ],
+  "You can write and send meanwhile.": [
+    "Mientras tanto puede escribir y enviar.",
+    "Ou ka ekri epi voye pandan tan sa a.",
+    "现在就可以填写并发送。",
+  ],
+  "This page can’t send it. Try any other way to get help.": [
+    "Esta página no puede enviarla. Pida ayuda por cualquier otro medio.",
+    "Paj sa a pa ka voye l. Eseye nenpòt lòt fason pou jwenn èd.",
+    "此页面无法发送。请尝试其他求助方式。",
+  ],
+  "Not sent yet. It goes by itself once the app has loaded, so keep this page open.": [
+    "Aún no se ha enviado. Saldrá sola cuando cargue la aplicación, así que deje esta página abierta.",
+    "Li poko ale. L ap ale poukont li lè aplikasyon an fin chaje, kidonk kite paj sa a louvri.",
+    "尚未发送。应用加载完成后会自动发送，请保持此页面打开。",
+  ],
+  "Ring when this page is closed": ["Sonar con esta página cerrada", "Sonnen lè paj sa a fèmen", "页面关闭时也响铃"],
+  "The ntfy app for Android rings for an alert, a desk’s answer or new mail, while you are on this Wi-Fi. It must be installed already. iPhones can’t use it.":
+    [
+      "La aplicación ntfy para Android suena por una alerta, una respuesta de la central o un mensaje nuevo, mientras usted esté en este Wi-Fi. Debe estar ya instalada. No sirve en iPhone.",
+      "Aplikasyon ntfy pou Android la sonnen pou yon alèt, yon repons sant ijans lan oswa yon nouvo mesaj, toutotan ou sou Wi-Fi sa a. Fòk li deja enstale. iPhone pa ka sèvi avè l.",
+      "连接此 Wi-Fi 期间，Android 上的 ntfy 应用会在有警报、调度台回复或新消息时响铃。需事先安装该应用。iPhone 无法使用。",
+    ],
+  "Open in ntfy": ["Abrir en ntfy", "Louvri nan ntfy", "在 ntfy 中打开"],
+  "If nothing opens, add this server and topic in ntfy. Keep the topic to yourself.": [
+    "Si no se abre nada, añada este servidor y este tema en ntfy. No comparta el tema.",
+    "Si anyen pa louvri, ajoute sèvè sa a ak sijè sa a nan ntfy. Pa bay pèsonn sijè a.",
+    "如果没有打开，请在 ntfy 中添加此服务器和主题。请勿将主题告诉他人。",
+  ],
+  "Copy the topic": ["Copiar el tema", "Kopye sijè a", "复制主题"],
+  "Stop ringing for mail": ["Dejar de sonar por mensajes", "Sispann sonnen pou mesaj", "不再为消息响铃"],
+  "a bell can be set up only at one of your network’s gateways": [
+    "el timbre solo se puede configurar en un punto de acceso de su red",
+    "ou ka mete sonèt la sèlman nan yon pwen aksè rezo pa ou a",
+    "只能在您所在网络的网关处设置响铃",
+  ],
+  "position from {time}": ["posición de {time}", "pozisyon {time}", "{time}的位置"],
+  "Sent later through {gateway}, and perhaps written elsewhere": [
+    "Enviada más tarde por {gateway}, y quizá escrita en otro lugar",
+    "Li pase pita pa {gateway}, epi petèt li te ekri yon lòt kote",
+    "稍后经 {gateway} 发出，可能写于别处",
+  ],
+  "A call has come that this app can’t open. It has asked your county for a newer plan.": [
+    "Ha llegado una llamada que esta app no puede abrir. Ha pedido a su condado un plan más reciente.",
+    "Gen yon apèl ki rive aplikasyon sa a pa ka louvri. Li mande konte ou yon plan pi nouvo.",
+    "收到一个本应用无法打开的求助。已向您的县索取更新的区域规划文件。",
+  ],
+  "Also add this to my open call at home": [
+    "Añadirlo también a mi llamada abierta en mi condado",
+    "Ajoute sa tou nan apèl mwen ki louvri lakay la",
+    "同时添加到我在本县未结束的求助",
+  ],
+  "New calls": ["Llamadas nuevas", "Nouvo apèl", "新求助"],
+  "a note needs some words": ["una nota necesita texto", "yon nòt bezwen kèk mo", "备注不能为空"],
+  "this note is too long, so split it in two": [
+    "esta nota es demasiado larga, divídala en dos",
+    "nòt sa a twò long, separe l an de",
+    "备注太长，请分成两条",
+  ],
+  "this call has no room for another note or rank": [
+    "esta llamada no admite más notas ni prioridades",
+    "apèl sa a pa gen plas pou yon lòt nòt oswa priyorite",
+    "此求助已无法再添加备注或优先级",
   ],
   "Taken by others": ["Tomadas por otros", "Sa lòt moun pran", "他人已接手"],
   "Closed calls": ["Llamadas cerradas", "Apèl ki fèmen", "已结束的求助"],
@@ -1011,6 +1608,14 @@ export default {
     "消息目前只在本设备上。应用打开时会自动发送。",
   ],
   Saved: ["Guardado en la red", "Sere sou rezo a", "网络已保存"],
+  "in one place": ["en un solo lugar", "nan yon sèl kote", "仅一处"],
+  "in two places": ["en dos lugares", "nan de kote", "两处"],
+  "Two machines have stored it.": ["Dos equipos lo han guardado.", "De machin sere l.", "已有两台机器保存了它。"],
+  "Only one machine is known to have it. If that is lost, this app sends it again when it connects.": [
+    "Solo se sabe de un equipo que lo tiene. Si ese se pierde, esta aplicación lo envía de nuevo al conectarse.",
+    "Se yon sèl machin nou konnen ki genyen l. Si machin sa a pèdi, aplikasyon an ap voye l ankò lè li konekte.",
+    "目前只知道有一台机器保存了它。如果那台机器损毁，本应用连接后会重新发送。",
+  ],
   "The network has it, and it is on its way.": [
     "La red lo tiene, y va en camino.",
     "Rezo a genyen l, epi li sou wout.",
@@ -1047,6 +1652,11 @@ export default {
     "la red está demasiado ocupada para archivos",
     "rezo a twò chaje pou fichye",
     "网络太忙，暂时无法传送文件",
+  ],
+  "the gateway's battery is too low for files": [
+    "la batería del punto de acceso está demasiado baja para archivos",
+    "batri pwen aksè a twò ba pou fichye",
+    "接入点电量过低，暂时无法传送文件",
   ],
   "there is no room to store it": ["no hay espacio para guardarlo", "pa gen plas pou kenbe l", "没有空间存放它"],
   "the gateway had no room to save it, and the app keeps trying": [
@@ -1158,11 +1768,11 @@ export default {
     "Non sa a se pou yon lòt kle kounye a. Konpare nimewo sekirite yo anvan ou fè nouvo a konfyans.",
     "这个名字现在属于另一个密钥。请先核对安全码，再信任新密钥。",
   ],
-  "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.":
+  "An app was restored from a backup, or is back after use on another device. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.":
     [
-      "Una aplicación se restauró desde una copia de seguridad. Puede faltarle lo que envió o recibió después, y no puede decir si llegó. Los mensajes cercanos pueden estar desordenados.",
-      "Yon aplikasyon retabli apati yon kopi sekou. Li ka pa gen sa l te voye oswa resevwa apre sa, e li pa ka di si yo te rive. Mesaj ki toupre la yo ka pa nan bon lòd.",
-      "有一方从备份恢复了应用。它可能缺少备份之后收发的消息，也无法得知这些消息是否送达。此处附近的消息顺序可能有误。",
+      "Una aplicación se restauró desde una copia de seguridad, o ha vuelto tras usarse en otro dispositivo. Puede faltarle lo que envió o recibió después, y no puede decir si llegó. Los mensajes cercanos pueden estar desordenados.",
+      "Yon aplikasyon retabli apati yon kopi sekou, oswa li tounen apre yo te sèvi avè l sou yon lòt aparèy. Li ka pa gen sa l te voye oswa resevwa apre sa, e li pa ka di si yo te rive. Mesaj ki toupre la yo ka pa nan bon lòd.",
+      "有一方从备份恢复了应用，或在其他设备上使用后又换了回来。它可能缺少备份之后收发的消息，也无法得知这些消息是否送达。此处附近的消息顺序可能有误。",
     ],
   "These messages were written on two copies of their app, so their order may be wrong.": [
     "Estos mensajes se escribieron en dos copias de su aplicación, así que el orden puede ser incorrecto.",
@@ -1603,11 +2213,23 @@ export default {
   "an earlier message": ["un mensaje anterior", "yon mesaj anvan", "较早的一条消息"],
 
   // Phones
-  "Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.": [
-    "Menos privado: quien maneje este Wi-Fi, o esté en él, podría leer sus mensajes y hacerse pasar por usted.",
-    "Mwens prive: moun ki jere Wi-Fi sa a, oswa ki sou li, ka li mesaj ou epi pase pou ou.",
-    "私密性较低：管理或连接此 Wi-Fi 的人可能读取您的消息并冒充您。",
+  "This browser has refused this page the local network, which it may need to reach a gateway.": [
+    "Este navegador le ha negado la red local a esta página, que puede necesitarla para llegar a un punto de acceso.",
+    "Navigatè sa a refize paj sa a rezo lokal la. Li ka bezwen l pou jwenn yon pwen aksè.",
+    "此浏览器已禁止本页面访问本地网络，而连接接入点可能需要此权限。",
   ],
+  "The browser must be allowed to use the local network. Look in this site’s permissions, and on Android for “Nearby devices” in the browser’s app settings.":
+    [
+      "El navegador necesita permiso para usar la red local. Mire los permisos de este sitio y, en Android, «Dispositivos cercanos» en los ajustes de la aplicación del navegador.",
+      "Navigatè a dwe gen pèmisyon pou sèvi ak rezo lokal la. Gade nan pèmisyon sit sa a, epi sou Android chèche “Nearby devices” nan reglaj aplikasyon navigatè a.",
+      "浏览器必须获准使用本地网络。请查看本网站的权限；在 Android 上，还请查看浏览器应用设置中的“附近的设备”。",
+    ],
+  "Less private: whoever runs or uses this Wi-Fi, or any Wi-Fi where you open this page, could read your messages and pose as you.":
+    [
+      "Menos privado: quien administre o use este Wi-Fi, o cualquier Wi-Fi donde abra esta página, podría leer sus mensajes y hacerse pasar por usted.",
+      "Mwens prive: moun ki jere oswa ki sèvi ak Wi-Fi sa a, oswa nenpòt Wi-Fi kote ou ouvri paj sa a, ka li mesaj ou epi pase pou ou.",
+      "私密性较低：此 Wi-Fi 或您打开此页面的任何 Wi-Fi 的管理者和使用者，都可能读取您的消息并冒充您。",
+    ],
   "Harbor Reach is open in another tab. Only one can be used at a time.": [
     "Harbor Reach está abierto en otra pestaña. Solo se puede usar una a la vez.",
     "Harbor Reach louvri nan yon lòt onglè. Ou ka sèvi ak yon sèl alafwa.",
@@ -1779,10 +2401,207 @@ export default {
     "Y ap avèti tout moun ki resevwa li.",
     "所有收到此警报的人都会得到通知。",
   ],
-  "This warns everyone near the gateways that you chose.": [
-    "Esto avisa a todos cerca de los puntos de acceso que eligió.",
-    "Sa ap avèti tout moun ki toupre pwen aksè ou chwazi yo.",
-    "这将警告所选接入点附近的所有人。",
+  Water: ["Agua", "Dlo", "饮水"],
+  Food: ["Comida", "Manje", "食物"],
+  Fuel: ["Combustible", "Gaz", "燃料"],
+  Shelter: ["Refugio", "Abri", "避难所"],
+  "Road closed": ["Vía cerrada", "Wout fèmen", "道路封闭"],
+  "Other notice": ["Otro aviso", "Lòt avi", "其他公告"],
+  "Posted {time}": ["Publicado: {time}", "Afiche: {time}", "发布时间：{time}"],
+  "Hours: {hours}": ["Horario: {hours}", "Orè: {hours}", "开放时间：{hours}"],
+  "Notices, as of {time}": ["Avisos, a fecha de {time}", "Avi yo, jiska {time}", "公告（截至 {time}）"],
+  "Further notices in Harbor Reach: {count}": [
+    "Más avisos en Harbor Reach: {count}",
+    "Lòt avi nan Harbor Reach: {count}",
+    "Harbor Reach 中的其他公告：{count}",
+  ],
+  None: ["Ninguno", "Okenn", "无"],
+  "What it is about": ["De qué trata", "Sou ki sa li ye", "类别"],
+  Place: ["Lugar", "Kote", "地点"],
+  "It replaces any notice of the same kind for this place, and makes no sound.": [
+    "Sustituye a cualquier aviso del mismo tipo para este lugar, y no suena.",
+    "Li ranplase nenpòt avi menm kalite pou kote sa a, e li pa fè bri.",
+    "它会取代该地点同类的公告，且不发出声音。",
+  ],
+  "Nearest gateway": ["Punto de acceso más cercano", "Pwen aksè ki pi pre", "最近的接入点"],
+  "Opening hours": ["Horario", "Lè li louvri", "开放时间"],
+  "Anything more": ["Algo más", "Lòt detay", "补充说明"],
+  "Post a notice": ["Publicar un aviso", "Afiche yon avi", "发布公告"],
+  "Post the notice": ["Publicar el aviso", "Afiche avi a", "确认发布"],
+  "Take the notice down": ["Retirar el aviso", "Retire avi a", "撤下公告"],
+  "Take it down": ["Retirarlo", "Retire l", "撤下"],
+  "Notices: {count}": ["Avisos: {count}", "Avi: {count}", "公告：{count}"],
+  Notices: ["Avisos", "Avi", "公告"],
+  "All notices": ["Todos los avisos", "Tout avi yo", "全部公告"],
+  Print: ["Imprimir", "Enprime", "打印"],
+  "No gateway has your latest change yet.": [
+    "Ningún punto de acceso tiene aún su último cambio.",
+    "Okenn pwen aksè poko gen dènye chanjman ou an.",
+    "还没有接入点收到您的最新更改。",
+  ],
+  "Your network’s notices may have changed since this app last heard.": [
+    "Los avisos de su red pueden haber cambiado desde la última conexión de esta aplicación.",
+    "Avi rezo ou a ka chanje depi dènye fwa aplikasyon sa a te konekte.",
+    "自本应用上次连接以来，您所在网络的公告可能已有变化。",
+  ],
+  "an app may post {MOST_EACH} different notices in a week; update one of those": [
+    "una aplicación puede publicar {MOST_EACH} avisos distintos por semana; actualice uno de ellos",
+    "yon aplikasyon ka afiche {MOST_EACH} avi diferan nan yon semèn; mete youn ladan yo ajou",
+    "一个应用一周最多可发布 {MOST_EACH} 条不同的公告；请更新其中一条",
+  ],
+  "there is no such notice": ["no existe ese aviso", "avi sa a pa egziste", "没有这条公告"],
+  "the plan doesn’t let this app post notices for that place": [
+    "el plan no permite a esta aplicación publicar avisos para ese lugar",
+    "plan an pa kite aplikasyon sa a afiche avi pou kote sa a",
+    "网络方案不允许本应用为该地点发布公告",
+  ],
+  "a notice needs a place": ["un aviso necesita un lugar", "yon avi bezwen yon kote", "公告需要填写地点"],
+  "a notice may have {LONGEST_PLACE_BYTES} bytes for its place, {LONGEST_HOURS_BYTES} for its hours and {LONGEST_TEXT_BYTES} for its text":
+    [
+      "un aviso puede tener {LONGEST_PLACE_BYTES} bytes para el lugar, {LONGEST_HOURS_BYTES} para el horario y {LONGEST_TEXT_BYTES} para el texto",
+      "yon avi ka gen {LONGEST_PLACE_BYTES} okte pou kote a, {LONGEST_HOURS_BYTES} pou orè a ak {LONGEST_TEXT_BYTES} pou tèks la",
+      "公告的地点最多 {LONGEST_PLACE_BYTES} 字节，开放时间最多 {LONGEST_HOURS_BYTES} 字节，正文最多 {LONGEST_TEXT_BYTES} 字节",
+    ],
+  "The danger is over": ["El peligro ha pasado", "Danje a pase", "危险已解除"],
+  Evacuate: ["Evacúe", "Evakye", "请撤离"],
+  "Take shelter": ["Busque refugio", "Mete w alabri", "请就地避险"],
+  "Get ready": ["Prepárese", "Prepare w", "请做好准备"],
+  "Follow the instructions": ["Siga las instrucciones", "Swiv enstriksyon yo", "请按指示行动"],
+  "Avoid the danger": ["Evite el peligro", "Evite danje a", "请避开危险"],
+  "Watch for news": ["Esté pendiente de las noticias", "Rete swiv nouvèl", "请留意消息"],
+  "No action is advised": ["No se recomienda ninguna acción", "Yo pa konseye okenn aksyon", "无需采取行动"],
+  "Not immediate": ["No es inmediato", "Se pa pou touswit", "并非立即发生"],
+  "No action is needed any more": ["Ya no hace falta actuar", "Ou pa bezwen fè anyen ankò", "已无需再采取行动"],
+  "Extreme danger": ["Peligro extremo", "Danje ekstrèm", "极度危险"],
+  "Severe danger": ["Peligro grave", "Gwo danje", "严重危险"],
+  "Moderate danger": ["Peligro moderado", "Danje mwayen", "中度危险"],
+  "Minor danger": ["Peligro menor", "Ti danje", "轻度危险"],
+  "Possible, not certain": ["Posible, no seguro", "Posib, men pa sèten", "有可能，尚不确定"],
+  Unlikely: ["Poco probable", "Pa gen anpil chans", "可能性不大"],
+  "From {time}": ["Desde: {time}", "Apati {time}", "自 {time} 起"],
+  "Cancelled only near {lifted}. It is still in force near {standing}.": [
+    "Cancelada solo cerca de {lifted}. Sigue vigente cerca de {standing}.",
+    "Li anile sèlman toupre {lifted}. Li toujou an vigè toupre {standing}.",
+    "仅在 {lifted} 附近取消，在 {standing} 附近仍然有效。",
+  ],
+  "Which gateways": ["Qué puntos de acceso", "Ki pwen aksè", "哪些接入点"],
+  "It has expired by its date, but its sender’s clock may have been slow.": [
+    "Según su fecha ya venció, pero el reloj de quien la envió pudo estar atrasado.",
+    "Dapre dat li, li ekspire, men revèy moun ki voye l la te ka an reta.",
+    "按日期已过期，但发送者的时钟可能慢了。",
+  ],
+  "It was written at an unknown time, so it may be out of date.": [
+    "No se sabe cuándo se escribió, así que puede estar desactualizada.",
+    "Nou pa konnen ki lè yo te ekri l, donk li ka pa ajou.",
+    "撰写时间不明，内容可能已过时。",
+  ],
+  "It is from a former alerter.": [
+    "Es de alguien que ya no puede emitir alertas.",
+    "Li soti nan men yon moun ki pa ka bay alèt ankò.",
+    "发送者已不再是警报发布人。",
+  ],
+  "As of {time}. It may have changed since.": [
+    "Última comprobación: {time}. Puede haber cambiado desde entonces.",
+    "Dènye verifikasyon: {time}. Li ka chanje depi lè sa a.",
+    "截至 {time}。此后可能已有变化。",
+  ],
+  "This device can’t tell how long it waited for a gateway. Does it still stand?": [
+    "Este dispositivo no sabe cuánto tiempo esperó un punto de acceso. ¿Sigue vigente?",
+    "Aparèy sa a pa konnen konbyen tan li te tann yon pwen aksè. Èske li toujou an vigè?",
+    "本设备无法得知它等待接入点等了多久。它仍然有效吗？",
+  ],
+  "It still stands": ["Sigue vigente", "Li toujou an vigè", "仍然有效"],
+  "All clear, from {name}": ["Fin del peligro, de {name}", "Danje a pase, dapre {name}", "{name} 发布的解除通知"],
+  "May still be in force, from {name}": [
+    "Puede seguir vigente, de {name}",
+    "Li ka toujou an vigè, dapre {name}",
+    "可能仍然有效，来自 {name}",
+  ],
+  "All-clear taken back by {name}": [
+    "{name} retiró el aviso de fin del peligro",
+    "{name} retire anons danje a pase a",
+    "{name} 已撤回解除通知",
+  ],
+  "Cancelled by {name}, but only in some places": [
+    "Cancelada por {name}, pero solo en algunos lugares",
+    "{name} anile l, men nan kèk kote sèlman",
+    "已由 {name} 取消，但仅限部分地点",
+  ],
+  "Alert {number}": ["Alerta {number}", "Alèt {number}", "警报 {number}"],
+  "When the danger begins, if it has yet to": [
+    "Cuándo empieza el peligro, si aún no ha empezado",
+    "Ki lè danje a ap kòmanse, si li poko kòmanse",
+    "危险何时开始（如尚未开始）",
+  ],
+  "This warns everyone near {places}, and near any gateway within {km} km.": [
+    "Esto avisa a todos cerca de {places} y de cualquier punto de acceso a menos de {km} km.",
+    "Sa ap avèti tout moun ki toupre {places}, ak toupre nenpòt pwen aksè ki a mwens pase {km} km.",
+    "这会警告 {places} 附近以及 {km} 公里内任何接入点附近的所有人。",
+  ],
+  "This warns everyone near {places}.": [
+    "Esto avisa a todos cerca de {places}.",
+    "Sa ap avèti tout moun ki toupre {places}.",
+    "这会警告 {places} 附近的所有人。",
+  ],
+  "a block with the <responseType> AllClear is left out where another block warns the same gateways": [
+    "un bloque con <responseType> AllClear se omite donde otro bloque avisa a los mismos puntos de acceso",
+    "yon blòk ki gen <responseType> AllClear pa pase kote yon lòt blòk ap avèti menm pwen aksè yo",
+    "在另有信息块警告相同接入点的地方，<responseType> 为 AllClear 的信息块被略去",
+  ],
+  "some gateways get fewer blocks in {language} than in {fullest}, so its readers may miss a part": [
+    "algunos puntos de acceso reciben menos bloques en {language} que en {fullest}, así que sus lectores pueden perderse una parte",
+    "kèk pwen aksè resevwa mwens blòk an {language} pase an {fullest}, donk moun ki li l ka rate yon pati",
+    "有些接入点收到的 {language} 信息块少于 {fullest}，该语言的读者可能漏掉一部分",
+  ],
+  "blocks for the same gateways differ, so residents see only what all of them say in {parts}": [
+    "los bloques para los mismos puntos de acceso difieren, así que los residentes solo ven lo que todos dicen en {parts}",
+    "blòk pou menm pwen aksè yo pa menm, donk rezidan yo wè sèlman sa yo tout di nan {parts}",
+    "发往相同接入点的信息块不一致，居民只会看到它们在 {parts} 中一致的内容",
+  ],
+  "blocks for the same gateways differ in <expires>, and residents see all of them until the last one ends": [
+    "los bloques para los mismos puntos de acceso difieren en <expires>, y los residentes los ven todos hasta que termina el último",
+    "blòk pou menm pwen aksè yo pa gen menm <expires>, e rezidan yo wè yo tout jiskaske dènye a fini",
+    "发往相同接入点的信息块的 <expires> 不同，居民会看到全部内容，直到最后一个结束",
+  ],
+  "its <responseType> is AllClear, so residents see it as an all-clear, with no siren": [
+    "su <responseType> es AllClear, así que los residentes lo ven como fin del peligro, sin sirena",
+    "<responseType> li se AllClear, donk rezidan yo wè l kòm anons danje a pase, san sirèn",
+    "其 <responseType> 为 AllClear，居民会看到解除通知，不鸣警笛",
+  ],
+  "its <urgency> is Past, so residents see that no action is needed any more, with no siren": [
+    "su <urgency> es Past, así que los residentes ven que ya no hace falta actuar, sin sirena",
+    "<urgency> li se Past, donk rezidan yo wè yo pa bezwen fè anyen ankò, san sirèn",
+    "其 <urgency> 为 Past，居民会看到已无需采取行动，不鸣警笛",
+  ],
+  "these parts of the file have no effect, and residents don’t see them: {parts}": [
+    "estas partes del archivo no tienen efecto, y los residentes no las ven: {parts}",
+    "pati sa yo nan fichye a pa gen efè, e rezidan yo pa wè yo: {parts}",
+    "文件的这些部分不起作用，居民也看不到：{parts}",
+  ],
+  "residents read the file’s text for phones, CMAMlongtext, and not its {parts}": [
+    "los residentes leen el texto para teléfonos del archivo, CMAMlongtext, y no su {parts}",
+    "rezidan yo li tèks pou telefòn ki nan fichye a, CMAMlongtext, men yo pa li {parts}",
+    "居民看到的是文件中的手机文本 CMAMlongtext，而不是其 {parts}",
+  ],
+  "the polygon on line {line} has under three points, so it counts only for the ground near those": [
+    "el polígono de la línea {line} tiene menos de tres puntos, así que solo cuenta para el terreno cercano a ellos",
+    "poligòn ki sou liy {line} lan gen mwens pase twa pwen, donk li konte sèlman pou tè ki toupre yo",
+    "第 {line} 行的多边形不足三个点，因此只对这些点附近有效",
+  ],
+  "its text has markup that residents will see as it is, such as {tag}": [
+    "su texto tiene etiquetas que los residentes verán tal cual, como {tag}",
+    "tèks li gen baliz rezidan yo ap wè jan yo ye a, tankou {tag}",
+    "其文本含有居民会原样看到的标记，例如 {tag}",
+  ],
+  "the block that begins {words} is left out, as it has expired or is near no gateway": [
+    "el bloque que empieza por {words} se omite, porque venció o no está cerca de ningún punto de acceso",
+    "blòk ki kòmanse ak {words} la pa pase, paske li ekspire oswa li pa toupre okenn pwen aksè",
+    "以 {words} 开头的信息块已过期或附近没有接入点，因此被略去",
+  ],
+  "it is an update with no <info>, so what it refers to stays as it is; to end that, cancel it": [
+    "es una actualización sin <info>, así que la alerta a la que se refiere queda igual; para terminarla, cancélela",
+    "se yon mizajou ki pa gen <info>, donk alèt li pale de li a rete jan l ye; pou fini l, anile l",
+    "这是一份没有 <info> 的更新，它所指的警报保持不变；如要结束，请将其取消",
   ],
   "This warns everyone in {region}.": [
     "Esto avisa a todos en {region}.",
@@ -1812,8 +2631,8 @@ export default {
     "li ap kòmanse nan {minutes} minit; pibliye li lè sa a",
     "它在 {minutes} 分钟后才生效，请届时再发布",
   ],
-  "it expired {minutes} minutes ago, by this machine’s clock": [
-    "venció hace {minutes} minutos, según el reloj de este equipo",
+  "it expired {minutes} min ago, by this machine’s clock": [
+    "venció hace {minutes} min, según el reloj de este equipo",
     "li ekspire depi {minutes} minit, dapre lè aparèy sa a",
     "按本机时钟，它已于 {minutes} 分钟前过期",
   ],
@@ -1933,11 +2752,11 @@ export default {
       "yon moun ki bay alèt te anile alèt {number} apre yo te voye fichye sa a, kidonk zòn li an pa ladan; pou avèti l ankò, voye yon nouvo alèt",
       "此文件发出后，警报 {number} 已被发布者取消，因此不包括其区域；如要再次警告该区域，请发布新警报",
     ],
-  "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}":
+  "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {THREADS_EACH}":
     [
-      "dejaría {in_force} alertas vigentes, una por cada zona con texto propio, y una aplicación puede tener {MOST_CURRENT}",
-      "li ta kite {in_force} alèt an vigè, youn pou chak zòn ki gen pwòp mo pa li, epi yon aplikasyon ka gen {MOST_CURRENT}",
-      "这会使 {in_force} 条警报同时生效（每个内容不同的区域一条），而一个应用最多只能有 {MOST_CURRENT} 条",
+      "dejaría {in_force} alertas vigentes, una por cada zona con texto propio, y una aplicación puede tener {THREADS_EACH}",
+      "li ta kite {in_force} alèt an vigè, youn pou chak zòn ki gen pwòp mo pa li, epi yon aplikasyon ka gen {THREADS_EACH}",
+      "这会使 {in_force} 条警报同时生效（每个内容不同的区域一条），而一个应用最多只能有 {THREADS_EACH} 条",
     ],
   "a later file has replaced it, or what it says of this region has expired": [
     "un archivo posterior lo reemplazó, o lo que dice de esta región ya venció",

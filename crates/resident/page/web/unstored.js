@@ -14,6 +14,7 @@ import { fromDevice, fromTab, keepInTab, keepOnDevice } from "./tab.js";
  * @property {number} label
  * @property {boolean} [with_name]
  * @property {import("./types.js").Degrees | null} [position]
+ * @property {import("./types.js").CallDetails} [details]
  */
 
 const [IN_TAB, ON_DEVICE] = ["unanswered sends", "left sends"];
@@ -79,11 +80,14 @@ export async function handOver(sending, bytes) {
  * @param {Sending} sending
  * @param {string} [bytes]
  */
-function command({ kind, network = "", key: contact, text, label, with_name = false, position = null }, bytes) {
+function command(
+  { kind, network = "", key: contact, text, label, with_name = false, position = null, details },
+  bytes,
+) {
   if (kind === "call") {
     // If that fails, the call says why.
     if (network) ask("visit", { network }).catch(() => {});
-    return ask("call", { label, words: text, with_name, position }, network);
+    return ask("call", { label, words: text, with_name, position, details }, network);
   }
   // An empty text is refused, unless the app has had its label.
   const file = bytes === undefined ? { text: "" } : { file: { name: text, bytes } };

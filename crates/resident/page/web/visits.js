@@ -11,7 +11,7 @@ import { handOver } from "./unstored.js";
 /** @import {Call} from "./call-link.js" */
 /** @import {Detour, Message, Status, Visit} from "./types.js" */
 
-/** Someone on the move may be far from a position that is older. */
+/** Someone on the move may be far from a position that is older, and a link to another page can't say its age. */
 const OLDEST_POSITION_MS = 600_000;
 /** The same words, sent longer than this before a call, were another call. */
 const SAME_CALL_MS = 600_000;
@@ -67,6 +67,20 @@ export function otherWay() {
   return way.by === "page" || way.network !== viewed ? way : undefined;
 }
 
+export function isAnyInReach() {
+  return Boolean(ownStatus().detour) || networks().some(({ status }) => status.gateway);
+}
+
+/**
+ * Whether a call that goes this way is to another county's desks, while the resident's own have her open call.
+ * @param {Detour | undefined} way Without one, the network on screen
+ */
+export async function leavesOwnDesk(way) {
+  const network = way?.by === "page" ? "" : (way?.network ?? viewed);
+  if (!networks().some((it) => it.network === network && it.has_treaty)) return false;
+  return (await latestCall("")).some(({ call }) => call && !["closed", "expired"].includes(call.stage));
+}
+
 /** @param {Detour} way */
 export function describe(way) {
   if (way.by === "page") {
@@ -107,8 +121,8 @@ export async function callBy(way, calls) {
   if (way?.by === "page") return void openCallLink(way.address, calls);
   const network = way?.network ?? viewed;
   const made = await Promise.all(
-    calls.map(({ label, words: text, with_name, position }) =>
-      handOver({ kind: "call", network, key: "", text, label, with_name, position }),
+    calls.map(({ label, words: text, with_name, position, details }) =>
+      handOver({ kind: "call", network, key: "", text, label, with_name, position, details }),
     ),
   );
   if (network !== viewed) await enter(network);
@@ -155,7 +169,7 @@ async function followBroughtCall() {
 /**
  * Those that wait for any network, whichever is on screen, and have not been sent this way.
  * @param {Detour} way
- * @returns {Promise<Call[]>} They have no name, as that was given only for the desks that they were written to
+ * @returns {Promise<(Call & {written_at_ms: number})[]>} They have no name, as that was given only for the desks that they were written to
  */
 async function waitingCalls(way) {
   const to = networks().find((it) => way.by === "visit" && it.network === way.network);
@@ -173,7 +187,10 @@ async function waitingCalls(way) {
     label,
     words: text ?? "",
     with_name: false,
-    position: (Date.now() - written_at_ms < OLDEST_POSITION_MS && call?.position?.degrees) || null,
+    position:
+      ((way.by === "visit" || Date.now() - written_at_ms < OLDEST_POSITION_MS) && call?.position?.degrees) || null,
+    details: { need: call?.need },
+    written_at_ms,
   }));
 }
 
@@ -225,7 +242,11 @@ export const refreshVisits = coalesced(async () => {
     const text = network ? t("Visit “{name}”", { name }) : t("Back to {name}", { name });
     return button(count ? `${text} (${count})` : text, () => enter(network));
   };
-  const call = () => callBy(callWay, calls).then((key) => key && openChat(key));
+  const aged = (/** @type {(typeof calls)[number]} */ { written_at_ms, ...call }) => ({
+    ...call,
+    details: { ...call.details, age_s: Math.max(0, Math.round((Date.now() - written_at_ms) / 1000)) },
+  });
+  const call = () => callBy(callWay, calls.map(aged)).then((key) => key && openChat(key));
   fill(
     banner,
     lines.length > 0 && el("p", {}, lines.join(" ")),

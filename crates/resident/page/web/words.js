@@ -1,24 +1,17 @@
-// Times, sizes, names and states in a resident's words.
+// Sizes, names and states in a resident's words.
 
 import { progress, whyWaiting } from "./calls/words.js";
 import { headline } from "./family/items.js";
-import { changeNotice, memberName, partlyDelivered, whoseGap } from "./groups/words.js";
+import { changeNotice, memberName, partlyDelivered, whoLacks, whoseGap } from "./groups/words.js";
 import { locale, t, translated } from "./language.js";
+import { postcardState } from "./register/postcards.js";
 
 /** @import {Conversation, Message, Overdue, Reach, State, Status} from "./types.js" */
 /** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld" | "cancelled" | "replaced"} OwnState */
 /** @typedef {Pick<Conversation, "key" | "name" | "is_named"> & Partial<Conversation>} Named */
 /** @typedef {Exclude<State, OwnState | "received" | "colleagues" | "list_changed">} NoticeState */
 
-/** @type {Record<string, Intl.DateTimeFormatOptions>} */
-const STYLES = {
-  clock: { timeStyle: "short" },
-  date: { dateStyle: "medium" },
-  shortDate: { month: "short", day: "numeric" },
-};
-/** @type {Map<string, Intl.DateTimeFormat>} Making one takes as long as drawing a message. */
-const formats = new Map();
-const DAY_MS = 24 * 3600 * 1000;
+export { clock, day, onWall, when } from "./times.js";
 
 /** @type {Record<OwnState, () => {icon: string, text: string, meaning: string}>} */
 const OWN_STATES = {
@@ -76,7 +69,7 @@ const NOTICES = {
   key_changed: () => t("This name now belongs to another key. Compare safety numbers before you trust the new one."),
   restored: () =>
     t(
-      "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.",
+      "An app was restored from a backup, or is back after use on another device. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.",
     ),
 };
 
@@ -88,20 +81,46 @@ const OVERDUE = {
   date: () => t("The time has run out by the date on their next message."),
   age: () => t("The time has run out by the network’s count."),
   unconfirmed: () => t("Nothing has been confirmed in three days."),
+  untimed: () => t("This app can’t tell how long it has been, so the time may have run out."),
 };
 
+/**
+ * Where a saved message is known to be.
+ * @param {Message} message
+ */
+export function whereSaved({ machines }) {
+  if (machines === null) return undefined;
+  if (machines > 1) return { text: t("in two places"), meaning: t("Two machines have stored it.") };
+  const meaning = t("Only one machine is known to have it. If that is lost, this app sends it again when it connects.");
+  return { text: t("in one place"), meaning };
+}
+
 /** @param {Message} message */
-export function ownState({ state, call, author, group, overdue }) {
+export function ownState(message) {
+  const [own, where] = [stateAlone(message), whereSaved(message)];
+  if (!own || !where || message.overdue) return own;
+  const text = own.text.endsWith(t("Saved")) ? `${own.text} · ${where.text}` : own.text;
+  return { ...own, text, meaning: `${own.meaning} ${where.meaning}` };
+}
+
+/** @param {Message} message */
+function stateAlone(message) {
+  const { is_confirmed, state, call, author, group, overdue } = message;
+  const postmark = postcardState(message);
+  if (postmark) return postmark;
   if (overdue && (state === "saved" || state === "expired")) {
-    const text = overdue === "unconfirmed" ? t("Not confirmed yet") : t("Overdue");
+    const text = ["unconfirmed", "untimed"].includes(overdue) ? t("Not confirmed yet") : t("Overdue");
     return { icon: "clock", text, meaning: `${OVERDUE[overdue]()} ${t("The app keeps trying.")}` };
   }
   if (call && !["received", "vacant", "withheld"].includes(state)) return progress(call);
-  if (state === "colleagues")
-    return { icon: "person", text: author ?? t("Dispatch desk"), meaning: t("Another dispatcher sent it.") };
+  if (state === "colleagues") {
+    const fate = is_confirmed === null ? "" : ` · ${is_confirmed ? t("Delivered") : t("Not confirmed yet")}`;
+    return { icon: "person", text: (author ?? t("Dispatch desk")) + fate, meaning: t("Another dispatcher sent it.") };
+  }
   const own = state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;
   if (own && author !== null) return { ...own, text: `${author || t("Dispatch desk")} · ${own.text}` };
-  return own && { ...own, text: partlyDelivered(group) ?? own.text };
+  const partly = partlyDelivered(group);
+  return own && { ...own, text: partly ? [partly, whoLacks(group)].filter(Boolean).join(" · ") : own.text };
 }
 
 /** @param {Message} message */
@@ -128,7 +147,9 @@ export function notice(message, count = message.count) {
  */
 function plainNotice({ state, is_agreement, is_divider, overdue }, count) {
   if (overdue && state in NOTICES) {
-    const what = count > 1 ? t("{count} messages are overdue.", { count }) : t("A message is overdue.");
+    const late = count > 1 ? t("{count} messages are overdue.", { count }) : t("A message is overdue.");
+    const absent = count > 1 ? t("{count} messages have not come.", { count }) : t("A message has not come.");
+    const what = overdue === "untimed" ? absent : late;
     return `${what} ${OVERDUE[overdue]()}`;
   }
   if (is_divider) return t("These messages were written on two copies of their app, so their order may be wrong.");
@@ -177,65 +198,6 @@ function stranger(key, claimed) {
 /** @param {Reach} reach */
 export function networkLine({ phrases }) {
   return phrases.map(({ template, minutes }) => t(template, { span: about(minutes) })).join(". ");
-}
-
-/**
- * @param {string} style
- * @param {number} ms
- */
-function format(style, ms) {
-  const key = `${locale} ${style}`;
-  if (!formats.has(key)) formats.set(key, new Intl.DateTimeFormat(locale, { ...STYLES[style], timeZone: "UTC" }));
-  return formats.get(key)?.format(onWall(ms)) ?? "";
-}
-
-/**
- * The date whose UTC fields are those of the device's clock. A format would keep the zone that it was made in.
- * @param {number} ms
- */
-export function onWall(ms) {
-  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000);
-}
-
-/** @param {number} ms */
-function dayNumber(ms) {
-  return Math.floor(onWall(ms).getTime() / DAY_MS);
-}
-
-/**
- * The time of day, with the date unless it is that of `besideMs`.
- * @param {number} ms
- */
-export function clock(ms, besideMs = Date.now()) {
-  return isSameDay(ms, besideMs) ? format("clock", ms) : `${format("shortDate", ms)}, ${format("clock", ms)}`;
-}
-
-/** @param {number} ms */
-export function day(ms) {
-  if (isSameDay(ms, Date.now())) return t("Today");
-  return dayNumber(ms) === dayNumber(Date.now()) - 1 ? t("Yesterday") : format("date", ms);
-}
-
-/** @param {number} ms */
-export function when(ms) {
-  return format(isSameDay(ms, Date.now()) ? "clock" : "shortDate", ms);
-}
-
-/**
- * @param {number} a
- * @param {number} b
- */
-function isSameDay(a, b) {
-  return dayNumber(a) === dayNumber(b);
-}
-
-/** @param {number} ms */
-export function ago(ms) {
-  const minutes = Math.floor((Date.now() - ms) / 60_000);
-  if (minutes < 1) return t("just now");
-  return minutes < 120
-    ? t("{count} min ago", { count: minutes })
-    : t("{count} h ago", { count: Math.floor(minutes / 60) });
 }
 
 /** @param {number} minutes */

@@ -221,7 +221,7 @@ impl Phone {
         match &mut input {
             Input::Own(Command::CreateIdentity { is_walk_up, .. }) => *is_walk_up = self.is_walk_up,
             // Its keys would be the gateway's to read, and its contacts would not be told.
-            Input::Own(Command::Restore { .. }) if self.is_walk_up => {
+            Input::Own(Command::Restore { .. } | Command::Passkey { .. }) if self.is_walk_up => {
                 return Err(Problem::invalid("a backup can't be restored on a gateway's own page"));
             }
             _ => {}

@@ -26,7 +26,7 @@ impl Spare {
         self.database.query_row("SELECT count(*) FROM spare", [], |row| row.get(0)).unwrap_or(0)
     }
 
-    fn refill(&self) -> bool {
+    fn fill(&self) -> bool {
         let piece = format!("INSERT INTO spare VALUES (zeroblob({PIECE_BYTES}));");
         let pieces = piece.repeat(PIECES.saturating_sub(self.pieces()) as usize);
         self.database.unchecked_transaction().is_ok_and(|transaction| {
@@ -39,7 +39,11 @@ impl Spare {
 
 impl Reserve for Spare {
     fn top_up(&mut self) -> bool {
-        self.host.top_up() && self.refill()
+        self.host.top_up() && self.fill()
+    }
+
+    fn refill(&mut self) {
+        self.fill();
     }
 
     fn left(&self) -> f32 {

@@ -149,7 +149,7 @@ impl Station for Sink {
     }
 
     fn handle(&mut self, now: Instant, event: ModemEvent, score: &mut Score) {
-        let ModemEvent::Heard(frame) = event else { return };
+        let ModemEvent::Heard(frame, _) = event else { return };
         let (from, say) = Say::of(&frame);
         let unheard_until = now + 2 * (FRAME_TIME + ANSWER_WAIT);
         self.token_lapses_at = self.token_lapses_at.and(Some(unheard_until));
@@ -292,7 +292,7 @@ impl Station for Sender {
 
     fn handle(&mut self, now: Instant, event: ModemEvent, _: &mut Score) {
         match event {
-            ModemEvent::Heard(frame) => self.hear(now, Say::of(&frame).1),
+            ModemEvent::Heard(frame, _) => self.hear(now, Say::of(&frame).1),
             _ => self.handle_left(now),
         }
     }

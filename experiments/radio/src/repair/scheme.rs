@@ -59,7 +59,7 @@ fn transmit(air: &mut Air, mut now: Instant, from: usize, frame: Vec<u8>) -> (In
         now = next;
         while let Some(event) = air.poll(now) {
             is_heard |=
-                matches!(event, AirEvent::Modem { member: SINK | SENDER, event: ModemEvent::Heard(_) });
+                matches!(event, AirEvent::Modem { member: SINK | SENDER, event: ModemEvent::Heard(..) });
         }
     }
     (now, is_heard)

@@ -295,7 +295,7 @@ fn shows_backlog(turn: Reservation) -> bool {
 mod tests {
     use super::*;
 
-    const LONG: Reservation = Reservation { lane: Lane::Text, eighths: 248 };
+    const LONG: Reservation = Reservation { lane: Lane::Text, eighths: 248, aside: None };
 
     fn at(ms: u64) -> Instant {
         Instant::ZERO + Duration::from_millis(ms)

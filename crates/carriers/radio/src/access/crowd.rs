@@ -79,7 +79,7 @@ impl Crowd {
     /// A frame has ended of a turn in this lane, which may be this member's own, and may be the first heard of it.
     pub fn observe(&mut self, now: Instant, frame: &Frame, lane: Lane, is_own: bool, is_new_turn: bool) {
         self.was_just_told = frame.is_crowded;
-        if matches!(frame.body, Body::Ack { .. } | Body::Cts { .. }) {
+        if matches!(frame.body, Body::Ack { .. } | Body::Cts { .. }) || frame.is_herald() && !is_own {
             self.spoiled.0 = self.spoiled.0.saturating_sub(1);
             self.urgent_misses = 0;
         }

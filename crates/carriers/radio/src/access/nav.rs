@@ -39,8 +39,15 @@ impl Exchange {
         let Timing { frame: full, answer, control, .. } = *timing;
         let (lane, sender, lasts) = match frame.body {
             Body::Empty => return None,
+            // It has a booking of its own.
+            Body::Herald(herald) => (herald.lane, frame.from, Duration::ZERO),
+            // Its addressee is often away, and a grant would be sensed.
+            Body::Rts { asked, .. } if asked.aside.is_some() => (asked.lane, frame.from, timing.slot),
             Body::Rts { asked, .. } => (asked.lane, frame.from, answer + control),
-            Body::Cts { granted, .. } if granted.eighths == 0 => (granted.lane, frame.to, Duration::ZERO),
+            // A side turn leaves the channel free, or has a booking of its own.
+            Body::Cts { granted, .. } if granted.eighths == 0 || granted.aside.is_some() => {
+                (granted.lane, frame.to, Duration::ZERO)
+            }
             Body::Cts { granted, .. } => (granted.lane, frame.to, granted.lasts(full) + answer),
             Body::Data { lane, poll: None, .. } => (lane, frame.from, RENEWED_FRAMES * full + answer),
             Body::Data { lane, .. } => (lane, frame.from, answer + timing.disk_wait(lane) + control),

@@ -126,7 +126,9 @@ impl Rounds {
         }
         let before = self.rounds[round_of(lane)].last_sender;
         // A request, or this member's own frame, may have been heard by few or none.
-        let is_answer = matches!(frame.body, Body::Ack { .. } | Body::Cts { .. });
+        // The answer to another's herald is never heard.
+        let is_answer = matches!(frame.body, Body::Ack { .. } | Body::Cts { .. })
+            || frame.is_herald() && sender != self.me;
         let is_known =
             is_answer || matches!(frame.body, Body::Data { fragment: Some(_), .. }) && sender != self.me;
         self.misses = if is_answer { 0 } else { self.misses };

@@ -24,7 +24,8 @@ pub struct Seniority(Option<(Due, Instant)>);
 impl Seniority {
     /// For another member's frame.
     pub fn hear(&mut self, now: Instant, frame: &Frame) {
-        if let Body::Rts { asked: Reservation { lane: Lane::Text, eighths: 1.. }, overdue_s, .. } = frame.body
+        if let Body::Rts { asked: Reservation { lane: Lane::Text, eighths: 1.., .. }, overdue_s, .. } =
+            frame.body
         {
             let due = Due(Due::at(now).0.saturating_sub(overdue_s));
             if self.oldest(now).is_none_or(|oldest| due <= oldest.plus(FAR_NEWER / 2)) {

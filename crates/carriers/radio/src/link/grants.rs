@@ -18,6 +18,12 @@ impl Grants {
         Reservation { eighths: granted.eighths.min(most), ..granted }
     }
 
+    /// A herald may be a replay too. After too many in vain, none is followed until a frame has come at home.
+    pub fn follows_herald(&mut self) -> bool {
+        self.unused = self.unused.saturating_add(1);
+        self.unused <= 2 * MOST_UNUSED
+    }
+
     pub fn note_use(&mut self) {
         self.unused = 0;
     }

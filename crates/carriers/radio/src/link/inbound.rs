@@ -8,9 +8,9 @@ use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Arrival, Verdict};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Member;
 use crate::wire::frame::{Fragment, Progress, Received, WINDOW, batch_number};
 use crate::wire::keys::{Key, Nonce};
-use crate::wire::{Member, earlier};
 
 /// The largest bundle fits, with room for others' texts.
 const MOST_BYTES: usize = 9 << 20;
@@ -50,9 +50,17 @@ struct Partial {
     last: Option<u32>,
     /// When the first fragment came, which states the ages.
     began_at: Instant,
-    /// What had passed since then in earlier lives of the node.
-    earlier: Duration,
+    /// What had passed since the packing by then: in earlier lives of the node, or by the sender's word.
+    earlier: Transit,
     lapses_at: Instant,
+}
+
+/// The time since a batch was packed.
+#[derive(Clone, Copy, Default)]
+pub struct Transit {
+    pub least: Duration,
+    /// The node has been off for some of it.
+    pub is_broken: bool,
 }
 
 /// The start of a batch, free of any clock.
@@ -63,16 +71,6 @@ pub struct Part {
     pub fragments: u32,
     since_began: Duration,
     bytes: Bytes,
-}
-
-impl Part {
-    /// From version 1 of the remnants. Its table changes in length, so it may lose a fragment.
-    pub fn upgrade(self) -> Option<Self> {
-        let (bytes, each) =
-            (earlier::repack(&self.bytes)?, self.bytes.len().checked_div(self.fragments as usize)?);
-        let fragments = bytes.len().checked_div(each)?;
-        Some(Self { fragments: fragments as u32, bytes: bytes.slice(..fragments * each), ..self })
-    }
 }
 
 struct Whole {
@@ -98,7 +96,9 @@ impl Inbound {
         let partial = self.partial.entry((from, lane)).or_insert_with(|| Partial::new(now, number));
         partial.lapses_at = now + PARTIAL_LASTS;
         if index.checked_sub(partial.first_missing).is_some_and(|ahead| ahead < WINDOW) {
-            partial.began_at = if index == 0 { now } else { partial.began_at };
+            if index == 0 {
+                (partial.began_at, partial.earlier) = (now, Transit::default());
+            }
             partial.last = if is_last { Some(index) } else { partial.last.filter(|&last| last > index) };
             partial.later.insert(index, bytes);
         }
@@ -128,8 +128,8 @@ impl Inbound {
         Some(())
     }
 
-    /// The sender has polled this batch.
-    pub fn turn_to(&mut self, id: BatchId) {
+    /// The sender has polled this batch, and may have said how long ago it was packed.
+    pub fn turn_to(&mut self, now: Instant, id: BatchId, since_packing: Option<Duration>) {
         let place = self.aside.iter().position(|(aside, _)| *aside == id);
         let resumed = place.and_then(|place| self.aside.remove(place));
         // One of the same number would answer for it.
@@ -141,7 +141,12 @@ impl Inbound {
         self.partial.extend(resumed.map(|(_, partial)| ((id.from, id.lane), partial)));
         let polled =
             self.partial.get_mut(&(id.from, id.lane)).filter(|it| it.number == batch_number(id.nonce));
-        polled.into_iter().for_each(|partial| partial.nonce = Some(id.nonce));
+        if let Some(partial) = polled {
+            partial.nonce = Some(id.nonce);
+            if let Some(least) = since_packing.filter(|&it| it > partial.since_began(now)) {
+                (partial.began_at, partial.earlier.least) = (now, least);
+            }
+        }
     }
 
     /// Those that have been polled, each with its sender and the time that it has left.
@@ -164,18 +169,19 @@ impl Inbound {
     }
 
     pub fn restore(&mut self, now: Instant, from: Member, part: Part, lapses_at: Instant) {
-        let Part { lane, nonce, fragments: first_missing, since_began: earlier, bytes } = part;
+        let Part { lane, nonce, fragments: first_missing, since_began, bytes } = part;
+        let earlier = Transit { least: since_began, is_broken: true };
         let (in_order, new) = (bytes.into(), Partial::new(now, batch_number(nonce)));
         let partial = Partial { nonce: Some(nonce), in_order, first_missing, earlier, lapses_at, ..new };
         self.aside.push_back((BatchId { from, lane, nonce }, partial));
     }
 
-    /// How long ago the batch began to come, and its sealed bytes, if no fragment is missing.
-    pub fn take_complete(&mut self, now: Instant, id: BatchId) -> Option<(Duration, Bytes)> {
+    /// How long ago the batch was packed, and its sealed bytes, if no fragment is missing.
+    pub fn take_complete(&mut self, now: Instant, id: BatchId) -> Option<(Transit, Bytes)> {
         self.find(id).filter(|partial| partial.last.is_some_and(|last| last < partial.first_missing))?;
-        self.partial
-            .remove(&(id.from, id.lane))
-            .map(|partial| (partial.since_began(now), partial.in_order.into()))
+        self.partial.remove(&(id.from, id.lane)).map(|partial| {
+            (Transit { least: partial.since_began(now), ..partial.earlier }, partial.in_order.into())
+        })
     }
 
     pub fn has_seen(&self, key: &Key) -> bool {
@@ -221,13 +227,13 @@ impl Partial {
             later,
             last: None,
             began_at: now,
-            earlier: Duration::ZERO,
+            earlier: Transit::default(),
             lapses_at: now + PARTIAL_LASTS,
         }
     }
 
     fn since_began(&self, now: Instant) -> Duration {
-        self.earlier + (now - self.began_at)
+        self.earlier.least + (now - self.began_at)
     }
 
     fn received(&self) -> Received {

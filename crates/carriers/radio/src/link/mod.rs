@@ -7,6 +7,7 @@ pub mod neighbour;
 pub mod news;
 pub mod outbound;
 pub mod shelf;
+pub mod silences;
 
 /// The most that an acknowledgement takes besides its bits for refused bundles.
 const ACK_BYTES: usize = 15;

@@ -11,7 +11,7 @@ use super::schedule::Bid;
 use super::{Shared, Station, Task};
 use crate::access::Priority;
 use crate::access::contention::DEPUTY_SLOT;
-use crate::link::inbound::BatchId;
+use crate::link::inbound::{BatchId, Transit};
 use crate::wire::Member;
 use crate::wire::frame::{Body, Frame, Progress};
 use crate::wire::keys::{Key, TAG_BYTES, Tag};
@@ -26,13 +26,14 @@ pub(super) struct Cover {
 }
 
 impl Station {
-    fn deputy(&self, sender: Member, addressee: Member, shared: &Shared) -> Option<Member> {
+    pub(super) fn deputy(&self, sender: Member, addressee: Member, shared: &Shared) -> Option<Member> {
         shared.atlas.deputy(self.id, sender, addressee).filter(|_| self.traits.has_deputies)
     }
 
     /// Lets the deputy take the batch in this frame, if there is one and the frame has room to say so.
     pub(super) fn name_deputy(&mut self, frame: &mut Frame, shared: &mut Shared) -> Option<()> {
-        let (nonce, sealed) = frame.body.whole_emergency()?;
+        // Only the addressee could tell how late it is.
+        let (nonce, sealed) = frame.body.whole_emergency().filter(|_| frame.late.is_none())?;
         let deputy = self.deputy(self.me, frame.to, shared)?;
         let link_key = self.neighbour(deputy, shared)?.keys.outbound;
         let key = link_key.for_batch(Lane::Emergency, nonce, &sealed[..sealed.len() - TAG_BYTES]);
@@ -52,7 +53,12 @@ impl Station {
             sealed.slice(..sealed.len().checked_sub(TAG_BYTES)?),
         );
         let key = self.neighbour(id.from, shared)?.keys.inbound.for_batch(id.lane, nonce, &packed);
-        let until = now + self.timing.slot * (DEPUTY_SLOT + 1);
+        let until = now
+            + if self.is_away() {
+                self.cover_wait() + self.timing.slot
+            } else {
+                self.timing.slot * (DEPUTY_SLOT + 1)
+            };
         if key.short_tag() != tag {
             self.wrong_deputy_tags.count(now);
             return None;
@@ -75,7 +81,7 @@ impl Station {
     /// That answer has left.
     pub(super) fn take_cover(&mut self, shared: &mut Shared) {
         if let Some(Cover { id, packed, key, .. }) = self.cover.take()
-            && let Err(why) = self.deliver(id, (packed, key), Default::default(), shared)
+            && let Err(why) = self.deliver(id, (packed, key), Transit::default(), shared)
         {
             shared.drops.add(why, 1);
         }

@@ -28,15 +28,6 @@ enum Half {
 }
 
 impl Kept {
-    /// From version 1 of the remnants, whose batches had another table.
-    pub fn upgrade(self) -> Option<Self> {
-        let half = match self.half {
-            Half::Sent(stub) => Half::Sent(stub.upgrade()?),
-            Half::Received(part) => Half::Received(part.upgrade()?),
-        };
-        Some(Self { half, ..self })
-    }
-
     /// It differs whenever a write would gain something.
     pub fn progress(&self) -> (u16, u32) {
         match &self.half {

@@ -38,6 +38,8 @@ impl Station {
     ) {
         let Some(rounds) = &self.contention.rounds else { return };
         frame.is_crowded = match frame.body {
+            // A long heralded turn is no sign of many senders.
+            _ if self.spec.retunes() && self.is_trunk() => false,
             Body::Rts { asked, .. }
                 if asked.lane.is_urgent() && asked.frames() >= DEEP_FRAMES * self.traits.round_stretch =>
             {
@@ -46,6 +48,7 @@ impl Station {
             Body::Rts { asked: Reservation { lane, .. }, .. } | Body::Data { lane, poll: Some(_), .. } => {
                 rounds.crowd.is_found(now, lane)
             }
+            Body::Herald(herald) => rounds.crowd.is_found(now, herald.lane),
             Body::Cts { granted, .. } => {
                 granted.lane.is_urgent()
                     && granted.eighths > 1

@@ -1,19 +1,24 @@
 //! A channel that counties share.
 //!
-//! All its members must read every frame to take turns, and counties have no secret in common. So the frames' check
-//! proves nothing there, and news has a tag of its own, under its county's gossip key.
+//! All its members must read every frame to take turns. So each county checks its frames there under a secret that it gives to
+//! the other counties' members, in `introductions`. News has a tag of its own, under its county's gossip key.
 
 use bytes::Bytes;
 use harbor_carrier::Event;
 use harbor_region::Channel;
 
 use super::{Shared, Station};
+use crate::wire::Member;
 use crate::wire::frame::{Broadcast, Frame};
-use crate::wire::keys::{Key, TAG_BYTES, Tag};
-use crate::wire::{Member, VERSION};
+use crate::wire::keys::{Key, Secret, TAG_BYTES, Tag};
+
+pub(super) fn county_secret(gossip: &Key, channel: &Channel) -> Secret {
+    gossip.secret(&[b"shared channel", channel.name.as_bytes()])
+}
 
 pub(super) fn frame_key(gossip: &Key, channel: &Channel, is_shared: bool) -> Key {
-    if is_shared { Key::public() } else { *gossip }.for_frames(VERSION, &channel.name)
+    if is_shared { Key::of_county(&county_secret(gossip, channel)) } else { *gossip }
+        .for_frames(&channel.name)
 }
 
 impl Station {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::cover::Cover;
-use harbor_bundle::{Budget, Bundle, Deferral, Envelope, Kind, Lane, Lifetime, Mailbox, Route, Standing};
+use harbor_bundle::{
+    Budget, Bundle, Counting, Deferral, Envelope, Kind, Lane, Lifetime, Mailbox, Route, Standing,
+};
 use harbor_region::NodeId;
 
 use super::Malformed;
@@ -16,10 +18,16 @@ pub const HEADER_BYTES: usize = 4;
 /// About what a batch takes beyond its bundles: the start of its table, its tag and its poll.
 pub const BATCH_BYTES: usize = 14;
 
+/// As far as the air tells of it.
+pub fn has_whole_age(Bundle { envelope, route, .. }: &Bundle) -> bool {
+    route.counting == Counting::Whole && table::tells_counting(envelope.kind as u8)
+}
+
 fn row(bundle @ Bundle { envelope, route, age }: &Bundle) -> Row {
     Row {
         style: Style {
             overland: route.overland,
+            is_unbroken: has_whole_age(bundle),
             kind: envelope.kind as u8,
             standing: route.standing as u8,
             lifetime: envelope.lifetime.0,
@@ -57,6 +65,7 @@ pub(super) fn bundle(
             redirects: style.redirects,
             budget: Budget { metered: budget, ..Budget::FULL },
             overland: style.overland,
+            counting: if style.is_unbroken { Counting::Whole } else { Counting::Broken },
             trail: style.abroad.trail,
             ..Route::to(style.target.map_or(to.home, |target| node(target, style.abroad.target)))
         },
@@ -130,7 +139,7 @@ mod tests {
             lifetime: number() as u8,
             redirects: number() as u8,
             target: (number() == 0).then(|| number() as u16),
-            abroad: Abroad::default(),
+            ..Style::default()
         };
         let [home, target, dead_ends @ ..] =
             [(); 5].map(|()| (number() as u16).try_into().ok().map(CountyCode));
@@ -143,8 +152,9 @@ mod tests {
         };
         let style =
             if number() == 0 { Style { abroad: Abroad { home, target, trail }, ..style } } else { style };
+        let text = Style { kind: Kind::Normal as u8, is_unbroken: number() > 0, ..Style::default() };
         let row = Row {
-            style: if number() > 2 { style } else { Style { kind: Kind::Normal as u8, ..Style::default() } },
+            style: if number() > 2 { style } else { text },
             home: number() as u16,
             hint: number() as u16,
             deferral: number() as u8,
@@ -166,7 +176,10 @@ mod tests {
             let unpacked = unpack(lane, &pack(lane, &Vec::from_iter(&bundles)).into(), count).unwrap();
             assert_eq!(unpacked.len(), count);
             for (sent, got) in bundles.into_iter().zip(unpacked.into_iter().map(Option::unwrap)) {
-                assert!(sent.age - got.age < Duration::from_secs(2) + sent.age / 64);
+                assert!(
+                    sent.age - got.age
+                        < (Duration::from_secs(2) + sent.age / 64).min(Duration::from_secs(32))
+                );
                 assert_eq!(Bundle { age: sent.age, ..got }, sent);
             }
         }

@@ -6,6 +6,7 @@ use super::Malformed;
 
 pub struct Writer(BitWriter<Vec<u8>, BigEndian>);
 
+#[derive(Clone)]
 pub struct Reader<'a>(BitReader<&'a [u8], BigEndian>);
 
 impl Writer {

@@ -21,15 +21,8 @@ impl Hello {
     /// `None` unless it is an authentic one.
     pub fn decode(frame: &[u8], gossip: &Key, channel: &str) -> Option<Self> {
         let (body, tag) = frame.split_last_chunk()?;
-        match *body {
-            [version, high, low] => (gossip.tag(&[b"hello", body, channel.as_bytes()]) == *tag)
-                .then_some(Self { version, from: Member::from_be_bytes([high, low]) }),
-            // Version 2 said it with a status, whose tag took the flags of its second byte apart.
-            [from, flags @ 0xC0..=0xC7, 2, ..] => {
-                (gossip.tag(&[&[from, flags >> 1 & 3, flags & 1], &body[2..]]) == *tag)
-                    .then_some(Self { version: 2, from: from.into() })
-            }
-            _ => None,
-        }
+        let [version, high, low] = *body else { return None };
+        (gossip.tag(&[b"hello", body, channel.as_bytes()]) == *tag)
+            .then_some(Self { version, from: Member::from_be_bytes([high, low]) })
     }
 }

@@ -13,6 +13,8 @@ use super::VERSION;
 pub const TAG_BYTES: usize = 4;
 
 pub type Tag = [u8; TAG_BYTES];
+/// What a key is made from, where that must cross the air.
+pub type Secret = [u8; 16];
 /// Tells apart a sender's batches and requests, so that an old answer fits no new one.
 pub type Nonce = u16;
 
@@ -40,9 +42,9 @@ impl Key {
         Self(blake3::derive_key("harbor radio gossip", keys.gossip()))
     }
 
-    /// For the frames of a channel that counties share. Anyone can work it out, so it vouches for nothing.
-    pub fn public() -> Self {
-        Self(blake3::derive_key("harbor radio shared channel", &[]))
+    /// For the frames of one county on a channel that counties share.
+    pub fn of_county(secret: &Secret) -> Self {
+        Self(blake3::derive_key("harbor radio shared channel", secret))
     }
 
     /// Only this node has it. It is costly.
@@ -63,6 +65,11 @@ impl Key {
         [a, b, c, d]
     }
 
+    pub fn secret(&self, parts: &[&[u8]]) -> Secret {
+        let key = self.derive(parts).0;
+        std::array::from_fn(|place| key[place])
+    }
+
     /// What vouches for a batch to a deputy, from that batch's key.
     pub fn short_tag(&self) -> u16 {
         let [high, low, ..] = self.tag(&[b"deputy"]);
@@ -70,8 +77,8 @@ impl Key {
     }
 
     /// That of a channel's frames, from the gossip key.
-    pub fn for_frames(&self, version: u8, channel: &str) -> Self {
-        self.derive(&[b"frame", &[version], channel.as_bytes()])
+    pub fn for_frames(&self, channel: &str) -> Self {
+        self.derive(&[b"frame", &[VERSION], channel.as_bytes()])
     }
 
     /// The key for answers to this nonce that release nothing.

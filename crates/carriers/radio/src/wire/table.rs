@@ -14,6 +14,8 @@ use super::covers::Covers;
 const NODE_ORDER: u32 = 9;
 /// In place of a kind, it says that an [`Abroad`] comes first. So mail that stays in its county has no bits for that.
 const ABROAD: u8 = 7;
+/// What many hops round off an age must stay within what an app allows for.
+const LONGEST_STEP_S: u32 = 32;
 const HINTS: u64 = 1 << u16::BITS;
 
 /// The fields that seldom differ.
@@ -27,6 +29,8 @@ pub struct Style {
     /// `None` for the home.
     pub target: Option<u16>,
     pub abroad: Abroad,
+    /// Of its age's count. Only a message has it, as only that has a date to be checked by it.
+    pub is_unbroken: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +84,10 @@ pub struct Row {
     pub bytes: usize,
 }
 
+pub fn tells_counting(kind: u8) -> bool {
+    [Kind::Emergency, Kind::Normal, Kind::Bulk].map(|it| it as u8).contains(&kind)
+}
+
 fn byte(value: u32) -> u8 {
     value.try_into().unwrap_or(u8::MAX)
 }
@@ -102,7 +110,9 @@ impl Style {
             [Kind::Emergency, Kind::UrgentReceipt, Kind::Normal, Kind::Receipt, Kind::Bulk][lane as usize];
         let overland = !{ Flag::SELDOM }.code(coder, !self.overland);
         let (standing, Lifetime(lifetime)) = (Standing::Fresh as u8, Lifetime::DEFAULT);
-        let mut style = Self { overland, kind: kind as u8, standing, lifetime, ..Self::default() };
+        let is_unbroken = self.is_unbroken;
+        let mut style =
+            Self { overland, kind: kind as u8, standing, lifetime, is_unbroken, ..Self::default() };
         let given = if self.abroad == style.abroad { self.kind } else { ABROAD };
         let mut kind = { Flag::SELDOM }.code(coder, self != style).then(|| coder.bits(3, given) as u8);
         if kind == Some(ABROAD) {
@@ -119,6 +129,9 @@ impl Style {
                 .code(coder, self.target.is_some())
                 .then(|| node(Number::new(NODE_ORDER).code(coder, self.target.unwrap_or(0))));
         }
+        // A call's count is broken from the start.
+        let mut is_broken = if style.kind == Kind::Emergency as u8 { Flag::EVEN } else { Flag::SELDOM };
+        style.is_unbroken = tells_counting(style.kind) && !is_broken.code(coder, !is_unbroken);
         style
     }
 }
@@ -219,7 +232,7 @@ impl<C: Coder> Table<'_, C> {
         let same = earlier.last().map(|it| it.budget).filter(is_same);
         row.budget = same.unwrap_or_else(|| byte(self.budget.code(coder, row.budget)));
         // Ages round down by less than this, which keeps the oldest first over many hops.
-        let step_s = 2 + *least_age_s / 64;
+        let step_s = LONGEST_STEP_S.min(2 + *least_age_s / 64);
         let steps = row.age_s.saturating_sub(*least_age_s) / step_s;
         let steps = if count == 1 { 0 } else { age.0.code(coder, steps, |coder, it| age.1.code(coder, it)) };
         row.age_s = least_age_s.saturating_add(steps.saturating_mul(step_s));

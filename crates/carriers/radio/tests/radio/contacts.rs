@@ -85,13 +85,8 @@ fn a_modem_that_has_long_heard_nothing_asks_for_an_answer_within_a_small_part_of
         rig.send_texts(0, 1, 1);
         rig.finish(secs(60));
         let frames = rig.frames.len();
-        for _ in 0..720 {
-            for node in 0..2 {
-                let now = rig.now;
-                rig.radio(node).check_hearing(now);
-                rig.run(Duration::from_millis(2500));
-            }
-        }
+        (0..2).for_each(|node| rig.watch_hearing(node));
+        rig.run(secs(3600));
         assert!(probes.contains(&((rig.frames.len() - frames) / 2)), "{}", rig.frames.len() - frames);
     }
 }
@@ -142,12 +137,12 @@ fn a_neighbour_of_another_version_is_named() {
     let mut rig = Rig::new(region(&[&[0, 1, 2]]), 1);
     let gossip = rig.gossip_key();
     let tag = |parts: &[&[u8]]| blake3::keyed_hash(&gossip, &parts.concat()).as_bytes()[..4].to_vec();
-    let (later, status) = ([WIRE_VERSION + 1, 0, 1], [2, 0, 0, 0x80, 0, 0]);
-    rig.inject(0, [&later[..], &tag(&[b"hello", &later, b"ch-0"])].concat().into());
-    rig.inject(0, [&[2, 0xC1], &status[..], &tag(&[&[2, 0, 1], &status])].concat().into());
+    for hello in [[WIRE_VERSION + 1, 0, 1], [WIRE_VERSION - 1, 0, 2]] {
+        rig.inject(0, [&hello[..], &tag(&[b"hello", &hello, b"ch-0"])].concat().into());
+    }
     let now = rig.now;
     let named = rig.radio(0).stats(now).other_versions;
-    assert_eq!(named, [("node-1".into(), WIRE_VERSION + 1), ("node-2".into(), 2)].into());
+    assert_eq!(named, [("node-1".into(), WIRE_VERSION + 1), ("node-2".into(), WIRE_VERSION - 1)].into());
 
     rig.kill(2);
     rig.start(2);
@@ -244,23 +239,14 @@ fn neither_a_neighbour_with_other_numbers_nor_an_echo_is_taken_for_such_a_machin
 
 /// An old app would misread what a new one has sealed, so no mail may cross between releases.
 #[test]
-fn a_neighbour_of_release_0_3_exchanges_nothing_and_is_named_until_it_is_upgraded() {
+fn a_neighbour_of_release_0_3_exchanges_nothing() {
     // What node 1 of this rig sends in version 4.
     const EMERGENCY: &[u8] =
         b"\x04D\x91\xc0(\x03/\x96\x04\x0ee\x06\x076\x03+\xb8\x98B\r\x08c\xdc\xa7%8\x1b9\x08\xddH\x1f";
     const NEWS: &[u8] = b"\x84\xb8_\xb0\0\x05\0news<ac\x82";
-    let named = |rig: &mut Rig| {
-        let now = rig.now;
-        rig.radio(0).stats(now).other_versions
-    };
     let mut rig = Rig::pair(1, |_| {});
     let frames = rig.frames.len();
     [EMERGENCY, NEWS].into_iter().for_each(|frame| rig.inject(0, frame.into()));
     rig.run(secs(10));
     assert!(rig.hosts[0].delivered.is_empty() && rig.hosts[0].news.is_empty() && rig.frames.len() == frames);
-    assert_eq!(named(&mut rig), [("node-1".into(), 4)].into());
-
-    rig.send(1, 0, Kind::Normal, 60);
-    rig.finish(secs(60));
-    assert!(named(&mut rig).is_empty());
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Deferral, Kind, Lifetime, Route, Standing};
+use harbor_bundle::{Bundle, Counting, Deferral, Kind, Lifetime, Route, Standing};
 use harbor_region::{NodeKind, Region};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -194,6 +194,25 @@ fn nodes_with_long_bundles_for_each_other_never_stay_in_step() {
         if rig.hosts.iter().any(|host| !host.has_given_none_back()) {
             jammed += 1;
             assert!(is_hidden && count > 2 && jammed <= 5);
+        }
+    }
+}
+
+#[test]
+fn an_age_stays_whole_however_long_its_batch_waits_to_be_sent_again() {
+    for (seed, kind) in (0..6).zip([Kind::Normal, Kind::Emergency, Kind::Bulk].repeat(2)) {
+        let mut rig = Rig::pair(seed, |it| (it.loss, it.duty, it.duty_window) = (0.3, 0.01, secs(600)));
+        let sent_at = rig.now;
+        for number in 0..150 {
+            let mut bundle = rig.bundle(1, kind, 60 + number);
+            (bundle.route.counting, bundle.age) = (Counting::Whole, secs(36_000 + number as u64));
+            rig.submit(0, bundle);
+        }
+        rig.finish(secs(200_000));
+        for (at, _, bundle) in &rig.hosts[1].arrived {
+            let truth = secs(36_000 + bundle.envelope.sealed.len() as u64 - 60) + (*at - sent_at);
+            assert_eq!(bundle.route.counting, Counting::Whole);
+            assert!(truth - bundle.age < secs(60), "{kind:?}: {:?} of {truth:?}", bundle.age);
         }
     }
 }

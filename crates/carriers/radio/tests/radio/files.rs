@@ -144,15 +144,16 @@ fn remnants_of_version_2_are_read_unless_they_are_damaged() {
 
 /// These are the samples that 0.4.0 wrote after 31 s, when 9 kB of this file had crossed.
 #[test]
-fn a_file_goes_on_from_the_remnants_of_version_1() {
+fn a_file_starts_again_and_arrives_whole_after_the_remnants_of_version_1() {
     let mut rig = Rig::pair(1, |_| {});
     let mut file = rig.bundle(1, Kind::Bulk, 15_000);
     file.envelope.sealed = [&[0x65], &file.envelope.sealed[1..]].concat().into();
-    rig.submit(0, file);
+    rig.submit(0, file.clone());
     (0..2).for_each(|node| rig.kill(node));
     rig.run(secs(31));
     restart(&mut rig, 0, include_bytes!("../remnants-1-sent"));
     restart(&mut rig, 1, include_bytes!("../remnants-1-received"));
     rig.finish(secs(120));
-    assert!(air_bytes(&mut rig) < 7000, "{} bytes", air_bytes(&mut rig));
+    assert_eq!(rig.hosts[1].delivered.len(), 1);
+    assert!(air_bytes(&mut rig) as usize >= file.envelope.sealed.len());
 }

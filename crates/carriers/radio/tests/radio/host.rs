@@ -265,7 +265,7 @@ impl Host {
                 }
                 Event::Changed(contact, state) => self.changes.push((now, contact.peer, state)),
                 Event::Attached(_, is_attached) => self.attachments.push(is_attached),
-                Event::Hearsay { .. } | Event::Started(_) => {}
+                Event::Hearsay { .. } | Event::Started(_) | Event::Silent(_) | Event::Weak(..) => {}
                 Event::News { from, bytes } => self.news.push((from.peer, bytes)),
                 Event::Relayed(_) => panic!("every radio neighbour promises custody"),
             }

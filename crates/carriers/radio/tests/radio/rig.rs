@@ -90,6 +90,8 @@ pub struct Rig {
     pub meddler: Option<Meddler>,
     /// Whether this node senses this frame, and can't read it.
     pub garbles: fn(usize, &[u8]) -> bool,
+    /// Frames at a quicker rate are lost, whatever their signal.
+    pub quickest_rung: u8,
     seed: u64,
     plan: Arc<Plan>,
     atlas: Arc<Atlas>,
@@ -104,6 +106,11 @@ impl Rig {
             .zip(&region.channels)
             .map(|(id, on)| Ether::new(&region, ChannelId(id), Profile::of(on), seed))
             .collect();
+        Self::on(region, airs, seed)
+    }
+
+    /// The same on these channels.
+    pub fn on(region: Region, airs: Vec<Ether>, seed: u64) -> Self {
         let members = region.channels.iter().flat_map(|channel| &channel.members);
         let count = members.max().map_or(0, |last| last.index() + 1);
         let (plan, keys) = Plan::with_seeded_keys(region, seed);
@@ -115,6 +122,7 @@ impl Rig {
             frames: Vec::new(),
             meddler: None,
             garbles: |_, _| false,
+            quickest_rung: u8::MAX,
             seed,
             atlas: Arc::new(Atlas::new(&plan)),
             plan: Arc::new(plan),
@@ -251,6 +259,12 @@ impl Rig {
         self.insider()(frame)
     }
 
+    pub fn watch_hearing(&mut self, node: usize) {
+        let now = self.now;
+        self.radio(node).watch_hearing(now);
+        self.drive(node);
+    }
+
     pub fn gossip_key(&self) -> [u8; 32] {
         blake3::derive_key("harbor radio gossip", self.keys[0].gossip())
     }
@@ -268,7 +282,7 @@ impl Rig {
     /// Gives the node a frame that nobody sent, on its first channel.
     pub fn inject(&mut self, node: usize, frame: Bytes) {
         let (now, channel) = (self.now, self.modems(node)[0].0);
-        self.radio(node).handle_modem(now, channel, ModemEvent::Heard(frame));
+        self.radio(node).handle_modem(now, channel, ModemEvent::Heard(frame, None));
         self.drive(node);
     }
 
@@ -334,12 +348,13 @@ impl Rig {
     fn tell(&mut self, node: usize, channel: ChannelId, event: ModemEvent) {
         let Some(radio) = &mut self.hosts[node].radio else { return };
         match (event, &mut self.meddler) {
-            (ModemEvent::Heard(frame), _) if (self.garbles)(node, &frame) => {
+            (ModemEvent::Heard(_, Some(reception)), _) if reception.dial.rung > self.quickest_rung => {}
+            (ModemEvent::Heard(frame, _), _) if (self.garbles)(node, &frame) => {
                 radio.handle_modem(self.now, channel, ModemEvent::Garbled)
             }
-            (ModemEvent::Heard(frame), Some(meddler)) => {
+            (ModemEvent::Heard(frame, reception), Some(meddler)) => {
                 for frame in meddler(node, frame, &mut self.rng) {
-                    radio.handle_modem(self.now, channel, ModemEvent::Heard(frame));
+                    radio.handle_modem(self.now, channel, ModemEvent::Heard(frame, reception));
                 }
             }
             (event, _) => radio.handle_modem(self.now, channel, event),

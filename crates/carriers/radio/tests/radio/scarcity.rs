@@ -102,7 +102,9 @@ fn a_text_takes_the_duty_that_a_deferred_backlog_has_left() {
     for has_new_plan in [false, true, false] {
         if has_new_plan {
             let now = rig.now;
-            let statement = rig.radio(0).statement(now, ChannelId(0)).unwrap();
+            let Some(ModemEvent::Duty(statement)) = rig.radio(0).statements(now, ChannelId(0)).next() else {
+                panic!("no duty")
+            };
             rig.kill(0);
             rig.start(0);
             rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Duty(statement));
@@ -157,11 +159,8 @@ fn only_a_modem_that_has_lost_its_record_says_hello_again() {
         rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Duty(statement));
         let hello_bytes = |rig: &mut Rig| rig.radio(0).stats(now).air_bytes.get("news").copied().unwrap_or(0);
         let at_start = hello_bytes(&mut rig);
-        for _ in 0..720 {
-            let now = rig.now;
-            rig.radio(0).check_hearing(now);
-            rig.run(secs(5));
-        }
+        rig.watch_hearing(0);
+        rig.run(secs(3600));
         (hello_bytes(&mut rig) - at_start) / (at_start / 2)
     });
     assert_eq!([sound, lost], [0, 2]);

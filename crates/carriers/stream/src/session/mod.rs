@@ -49,6 +49,8 @@ pub enum Peer {
 #[derive(Clone)]
 pub struct Terms {
     pub peer: Peer,
+    /// One end has revoked the other.
+    pub is_outlet: bool,
     pub sending_key: Key,
     pub receiving_key: Key,
     /// Across a foreign relay: the same two for a [`parley`].
@@ -59,6 +61,7 @@ pub struct Terms {
 
 pub struct Session {
     pub connection: Connection,
+    pub is_outlet: bool,
     pub sender: Sender,
     pub receiver: Receiver,
     pub watchdog: Watchdog,
@@ -69,6 +72,8 @@ pub struct Session {
     writer: Writer,
     /// The start of a message whose end has yet to come.
     unread: Vec<u8>,
+    /// More than a heartbeat has come since our last.
+    is_addressed: bool,
 }
 
 impl Session {
@@ -82,6 +87,7 @@ impl Session {
     ) -> Self {
         Self {
             connection,
+            is_outlet: terms.is_outlet,
             sender: Sender::new(neighbour, terms.peer),
             writer: Writer::new(neighbour, &terms),
             watchdog: Watchdog::new(now, neighbour, terms.peer),
@@ -90,6 +96,7 @@ impl Session {
             parley: terms.parley_keys.as_ref().map(|keys| Parley::new(keys[0].clone())),
             receiver: Receiver::new(serial, neighbour, terms),
             unread: Vec::new(),
+            is_addressed: false,
         }
     }
 
@@ -98,6 +105,11 @@ impl Session {
         if std::mem::replace(&mut self.watchdog.own_grace_s, seconds) != seconds && self.peer == Peer::Own {
             self.writer.transfer(&Payload::Grace { seconds });
         }
+    }
+
+    /// Whether the peer may be waiting for an answer, and so takes a rest for a cut.
+    pub fn take_expectation(&mut self) -> bool {
+        std::mem::take(&mut self.is_addressed) || self.receiver.owes_answer()
     }
 
     /// Returns whether the bytes were more than a heartbeat.
@@ -121,6 +133,7 @@ impl Session {
             let rest = self.read(now, &buffer, neighbour, remnants, outbox)?;
             self.unread = if rest.len() == buffer.len() { buffer } else { rest.to_vec() };
         }
+        self.is_addressed = true;
         Ok(true)
     }
 

@@ -211,6 +211,10 @@ impl Receiver {
         for_sender
     }
 
+    pub fn owes_answer(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
     fn await_answer(&mut self, now: Instant, segment: Unanswered) {
         if segment.is_urgent && self.unanswered_urgent == 0 {
             self.reassure_at = now + self.reassurance;

@@ -52,6 +52,9 @@ impl Window {
     }
 }
 
+/// Then receipts may go, as each may end many of the texts that wait. Their turn is as long as one of those texts.
+const MOST_TEXTS_IN_A_ROW: u32 = 8;
+
 /// A transfer that has had no answer yet.
 struct Flight {
     transfer: u64,
@@ -92,6 +95,10 @@ pub struct Sender {
     largest_sealed_bytes: usize,
     /// How far news is ahead of its share.
     news_lead_bytes: usize,
+    /// Since the receipts' lane last had a turn.
+    texts_in_a_row: u32,
+    /// What is left of its next turn.
+    receipts_turn_bytes: usize,
     /// Across a foreign relay: whether the neighbour answers, so that transfers wait for its confirmation.
     is_confirming: bool,
     /// The piece that the next must wait for, as a foreign relay may reorder them.
@@ -136,6 +143,8 @@ impl Sender {
             piece_bytes,
             largest_sealed_bytes,
             news_lead_bytes: 0,
+            texts_in_a_row: 0,
+            receipts_turn_bytes: 0,
             is_confirming: true,
             awaited_piece: None,
             is_foreign: peer != Peer::Own,
@@ -170,10 +179,28 @@ impl Sender {
                 if is_news_due && self.send_news(now, writer, backlog) {
                     continue;
                 }
-                let Some((payload, completed)) = self.next(now, lane, backlog) else { break };
+                let is_receipts_turn = lane == Lane::Text && self.texts_in_a_row >= MOST_TEXTS_IN_A_ROW;
+                let receipt = is_receipts_turn.then(|| self.next_among_texts(now, backlog));
+                let next = receipt.flatten().or_else(|| Some((lane, self.next(now, lane, backlog)?)));
+                let Some((lane, (payload, completed))) = next else { break };
                 let window = if completed.is_some() { Window::of(lane) } else { Window::Ordinary };
                 let bytes = self.launch(now, &payload, window, Some((completed, lane)), writer);
                 self.news_lead_bytes = self.news_lead_bytes.saturating_sub(bytes / MAIL_FOR_NEWS);
+                match lane {
+                    Lane::Text if self.texts_in_a_row < MOST_TEXTS_IN_A_ROW => {
+                        self.texts_in_a_row += u32::from(completed.is_some());
+                        self.receipts_turn_bytes += bytes / MOST_TEXTS_IN_A_ROW as usize;
+                    }
+                    Lane::Receipt | Lane::Bulk
+                        if is_receipts_turn && self.receipts_turn_bytes >= 2 * bytes =>
+                    {
+                        self.receipts_turn_bytes -= bytes
+                    }
+                    Lane::Receipt | Lane::Bulk if completed.is_some() => {
+                        (self.texts_in_a_row, self.receipts_turn_bytes) = (0, 0)
+                    }
+                    _ => {}
+                }
             }
             while lane == Lane::Emergency
                 && self.has_window(Window::Flash)
@@ -196,6 +223,21 @@ impl Sender {
     fn next_news(&self, now: Instant, backlog: &mut dyn Backlog) -> Option<Payload> {
         let most_bytes = LARGEST_CONTROL_BYTES.min(self.largest_sealed_bytes);
         backlog.news(now, self.contact.segment, most_bytes).map(Payload::Control)
+    }
+
+    /// What receipts leave of their turn goes to bulk that is no longer than a text.
+    fn next_among_texts(
+        &mut self,
+        now: Instant,
+        backlog: &mut dyn Backlog,
+    ) -> Option<(Lane, (Payload, Option<Ticket>))> {
+        if let Some(receipt) = self.next(now, Lane::Receipt, backlog) {
+            return Some((Lane::Receipt, receipt));
+        }
+        self.leaving[Lane::Bulk as usize].is_none().then_some(())?;
+        let most_bytes = self.receipts_turn_bytes.min(self.piece_bytes) as u32;
+        let ticket = backlog.take(now, self.contact, Lane::Bulk, most_bytes)?.ticket;
+        Some((Lane::Bulk, (Payload::Bundle(backlog.load(now, ticket)?), Some(ticket))))
     }
 
     fn send_news(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) -> bool {

@@ -125,9 +125,14 @@ impl Watchdog {
             self.missed_answer = Alarm::default();
         }
         let grace = Duration::from_secs(self.own_grace_s.max(self.peers_grace_s).into());
+        // A peer may rest until something of ours reaches it. From then on it beats until it has answered.
+        let rested = self.last_heard + neighbour.rest();
+        let woken = awaited
+            .since
+            .map_or(rested, |since| (since + neighbour.round_trip()).clamp(self.last_heard, rested));
         let mut due = None;
         if self.has_heartbeat {
-            let silent_at = self.last_heard + self.longest_silence + grace;
+            let silent_at = woken + self.longest_silence + grace;
             due = Some(self.silence.pending(now, silent_at).ok_or(Fault::Silent)?);
         }
         let Some(since) = awaited.since else { return Ok((ContactState::Up, due)) };
@@ -142,7 +147,7 @@ impl Watchdog {
         let mut trusted_until = self.missed_answer.pending(now, overdue_at);
         if self.has_heartbeat {
             // Where a heartbeat is missing already, the emergency need not wait for its own answer.
-            let missed_at = sent.max(self.last_heard + longest_gap(neighbour) + OVERDUE);
+            let missed_at = sent.max(woken + longest_gap(neighbour) + OVERDUE);
             trusted_until = trusted_until.min(self.missed_beat.pending(now, missed_at));
         }
         Ok(match trusted_until {

@@ -9,4 +9,4 @@ pub mod tcpcl;
 mod tests;
 
 /// Of the payloads, and so of all that nodes say to each other on a link.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;

@@ -186,19 +186,20 @@ fn a_bundle_is_laid_out_as_documented() {
     let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
     let route = Route {
         redirects: 2,
+        reader: Some(harbor_bundle::ReaderCheck([11, 12])),
         deferral: Deferral(5),
         budget: harbor_bundle::Budget { metered: 3, links: 4 },
         ..Route::to(NodeId(6))
     };
     let (bundle, mut bytes) = (Bundle { envelope, route, age: Duration::new(8, 9) }, Vec::new());
     Key::new([1; 32], [9; 16]).seal(10, &Payload::Bundle(bundle), &mut bytes);
-    let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 2, 0, 5, 0, 3, 4]);
+    let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 2, 0, 5, 0, 3, 4, 1, 11, 12]);
     let (nonce, plain) =
         ([&[0; 4][..], &10_u64.to_be_bytes()].concat(), [&[0][..], &envelope, &route, &[8, 9]]);
     // Another library seals it here.
     let mut text = plain.concat();
     let tag = ChaCha20Poly1305::new(blake3::keyed_hash(&[1; 32], &[9; 16]).as_bytes().into())
-        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[6], (&mut text[..]).into())
+        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[7], (&mut text[..]).into())
         .unwrap();
-    assert_eq!(bytes, [&[6][..], &[9; 16], &nonce[4..], &text, &tag].concat());
+    assert_eq!(bytes, [&[7][..], &[9; 16], &nonce[4..], &text, &tag].concat());
 }

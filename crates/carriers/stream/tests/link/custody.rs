@@ -144,3 +144,23 @@ fn control_messages_keep_their_order() {
     pair.run(seconds(3));
     assert_eq!(pair.b.control, messages);
 }
+
+#[test]
+fn a_receipt_does_not_wait_for_a_whole_backlog_of_texts() {
+    let mut pair = Pair::up(FIBER);
+    (0..200).for_each(|_| _ = pair.send(Kind::Normal, 4000));
+    pair.send(Kind::Receipt, 20);
+    pair.run(seconds(5));
+    let place = pair.b.arrived.iter().position(|(_, bundle)| bundle.envelope.kind == Kind::Receipt);
+    assert_eq!((place, pair.b.arrived.len()), (Some(8), 201));
+}
+
+#[test]
+fn many_receipts_go_in_one_turn_among_long_texts() {
+    let mut pair = Pair::up(FIBER);
+    (0..200).for_each(|_| _ = pair.send(Kind::Normal, 4000));
+    (0..20).for_each(|_| _ = pair.send(Kind::Receipt, 20));
+    pair.run(seconds(5));
+    let last = pair.b.arrived.iter().rposition(|(_, bundle)| bundle.envelope.kind == Kind::Receipt);
+    assert_eq!((last, pair.b.arrived.len()), (Some(27), 220));
+}

@@ -40,7 +40,23 @@ fn a_new_plan_ends_only_the_session_of_a_revoked_node() {
     pair.b.streams.set_plan(pair.now, &revoked, Foreign::NONE);
     pair.run(seconds(5));
     assert_eq!((pair.a.state(), pair.b.state()), (ContactState::Down, ContactState::Down));
-    assert!(pair.b.faults("stranger") > 0);
+    assert_eq!([&pair.a, &pair.b].map(|side| side.streams.outlets().count()), [1, 0]);
+    pair.send(Kind::Normal, 50);
+    pair.run(seconds(5));
+    assert!(pair.b.arrived.is_empty() && pair.b.streams.poll_outlet().is_none());
+}
+
+#[test]
+fn nobody_between_two_nodes_can_make_their_link_an_outlet() {
+    let mut pair = Pair::new(FIBER);
+    // A SESS_INIT ends with whether its writer has revoked the other.
+    pair.meddler = Box::new(|_, bytes| {
+        if bytes[0] == 7 {
+            *bytes.last_mut().unwrap() = 1;
+        }
+    });
+    pair.run(seconds(5));
+    assert!(pair.a.faults("forged") > 0 && pair.b.streams.outlets().count() == 0);
 }
 
 #[test]
@@ -169,10 +185,10 @@ fn another_version_or_a_critical_extension_is_turned_down_with_the_rfcs_reason()
 #[test]
 fn a_neighbour_of_another_release_is_named_as_such_until_it_is_upgraded() {
     let mut pair = Pair::new(FIBER);
-    // The dialler's SESS_INIT ends with its wire version.
+    // The dialler's SESS_INIT ends with its wire version, and 34 bytes about its key.
     pair.meddler = Box::new(|end, bytes| {
         if end == End::A && bytes[0] == 7 {
-            *bytes.last_mut().unwrap() = 9;
+            *bytes.iter_mut().nth_back(34).unwrap() = 9;
         }
     });
     pair.run(seconds(3));

@@ -80,11 +80,16 @@ fn an_idle_link_costs_one_wake_and_one_byte_a_second() {
 
 #[test]
 fn a_link_is_back_soon_after_a_cut_of_any_length() {
-    for (link, limit) in [(FIBER, millis(1050)), (SATELLITE, seconds(4))] {
-        for cut_ms in [9000, 9700, 60_300, 3_600_000] {
+    for (link, rests, limit) in [(FIBER, false, millis(1050)), (SATELLITE, true, seconds(4))] {
+        // An idle satellite link rests, and so doesn't notice a short cut.
+        let cuts = [9000, 9700, 60_300, 3_600_000].into_iter().flat_map(|it| [(it, true), (it, false)]);
+        for (cut_ms, has_mail) in cuts.filter(|&(ms, has_mail)| has_mail || !rests || ms > 60_000) {
             let mut pair = Pair::up(link);
             pair.set_loss(0.0);
             pair.set_cut(true);
+            if has_mail {
+                pair.send(Kind::Normal, 100);
+            }
             pair.run(millis(cut_ms));
             pair.set_cut(false);
             pair.run_until(limit, Pair::is_up).unwrap();
@@ -185,5 +190,44 @@ fn short_calls_of_a_planned_window_are_no_flaps() {
         pair.run(seconds(4) - wait);
         pair.set_cut(true);
         pair.run(seconds(6));
+    }
+}
+
+#[test]
+fn an_idle_satellite_link_rests() {
+    let mut pair = Pair::up(SATELLITE);
+    pair.run(seconds(10));
+    pair.writes.clear();
+    pair.run(seconds(3600));
+    assert!((350..=370).contains(&pair.writes.len()), "{} heartbeats", pair.writes.len());
+    pair.set_cut(true);
+    pair.run_until(seconds(29), |pair| pair.a.state() == Down && pair.b.state() == Down).unwrap();
+}
+
+#[test]
+fn mail_finds_a_resting_link_dead_at_any_point_of_its_rest() {
+    for phase_s in 5..26 {
+        let cut_with = |kind| {
+            let mut pair = Pair::up(SATELLITE);
+            pair.run(seconds(phase_s));
+            pair.set_cut(true);
+            let ticket = pair.send(kind, 100);
+            (pair, ticket)
+        };
+        cut_with(Kind::Emergency).0.run_until(millis(1500), |pair| pair.a.state() == Suspect).unwrap();
+        let (mut pair, ticket) = cut_with(Kind::Normal);
+        pair.run_until(seconds(9), |pair| pair.a.fates == [Event::Returned(ticket)]).unwrap();
+    }
+}
+
+#[test]
+fn a_slow_disk_beyond_a_resting_link_is_no_cut() {
+    for phase_s in 5..26 {
+        let mut pair = Pair::up(SATELLITE);
+        pair.run(seconds(phase_s));
+        pair.b.verdict = |_| None;
+        pair.send(Kind::Normal, 100);
+        pair.run(seconds(25));
+        assert_eq!((pair.a.states.len(), pair.b.states.len()), (1, 1));
     }
 }

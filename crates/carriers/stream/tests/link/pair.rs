@@ -80,8 +80,11 @@ impl Backlog for Held {
         self.revision
     }
 
-    fn take(&mut self, now: Instant, _: Contact, lane: Lane, _: u32) -> Option<Parcel> {
-        let ticket = self.waiting[lane as usize].pop_front()?;
+    fn take(&mut self, now: Instant, _: Contact, lane: Lane, most_bytes: u32) -> Option<Parcel> {
+        let fits = |it: &mut Ticket| {
+            self.bundles.get(it).is_none_or(|it| it.envelope.sealed.len() <= most_bytes as usize)
+        };
+        let ticket = self.waiting[lane as usize].pop_front_if(fits)?;
         Some(Parcel { ticket, lane, sealed_bytes: 0, due: Due::at(now) })
     }
 

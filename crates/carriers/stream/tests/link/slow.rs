@@ -22,12 +22,14 @@ fn the_slowest_and_the_longest_links_come_up_once_and_carry_mail() {
 
 #[test]
 fn heartbeats_take_a_small_share_of_a_slow_link() {
-    let mut pair = Pair::new(&satellite(2400, 900));
-    pair.run(seconds(60));
-    pair.writes.clear();
-    pair.run(seconds(100));
-    assert!(pair.is_up());
-    assert_eq!(pair.writes.iter().filter(|write| write.0 == End::A).count(), 25);
+    for (carrier, beats) in [("wifi", 25), ("satellite", 5)] {
+        let mut pair = Pair::new(&satellite(2400, 900).replace("satellite", carrier));
+        pair.run(seconds(60));
+        pair.writes.clear();
+        pair.run(seconds(100));
+        assert!(pair.is_up());
+        assert_eq!(pair.writes.iter().filter(|write| write.0 == End::A).count(), beats);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ pub const HEADER_WITHIN_ROWS: usize = 50;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
 pub struct Csv<'a> {
+    /// From where this separator holds.
     text: &'a [u8],
     reader: Reader<&'a [u8]>,
     row: StringRecord,
@@ -17,21 +18,37 @@ pub struct Csv<'a> {
 }
 
 impl<'a> Csv<'a> {
-    /// The header settles the separator: it is the one that splits some row into what `header` accepts.
+    fn new(text: &'a [u8], separator: u8, line: usize) -> Self {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(separator).has_headers(false).flexible(true).trim(Trim::All);
+        Self { text, reader: builder.from_reader(text), row: StringRecord::new(), counted: (0, line) }
+    }
+
+    /// The header settles the separator: it is the first row that any of them splits into what `header` accepts.
     pub fn below_header<H>(text: &'a str, header: impl Fn(&[&str]) -> Option<H>) -> Option<(H, Self)> {
-        SEPARATORS.into_iter().find_map(|separator| {
-            let mut builder = ReaderBuilder::new();
-            builder.delimiter(separator).has_headers(false).flexible(true).trim(Trim::All);
-            let text = text.as_bytes();
-            let mut csv =
-                Self { text, reader: builder.from_reader(text), row: StringRecord::new(), counted: (0, 1) };
+        let found = SEPARATORS.into_iter().filter_map(|separator| {
+            let mut csv = Self::new(text.as_bytes(), separator, 1);
             for _ in 0..HEADER_WITHIN_ROWS {
                 if let Some(found) = header(&csv.next_row().ok()??.1) {
                     return Some((found, csv));
                 }
             }
             None
-        })
+        });
+        found.min_by_key(|(_, csv)| csv.counted)
+    }
+
+    /// Tables that were pasted from two sources may have two separators. If the last row is these headings with another,
+    /// the rows below are split by that one.
+    pub fn follow_repeated(&mut self, headings: &[String]) -> bool {
+        let Some(whole) = self.row.get(0).filter(|_| self.row.len() == 1) else { return false };
+        let repeats = |&separator: &u8| {
+            let mut alone = Csv::new(whole.as_bytes(), separator, 1);
+            alone.next_row().is_ok_and(|row| row.is_some_and(|(_, cells)| cells == headings))
+        };
+        let Some(separator) = SEPARATORS.into_iter().find(repeats) else { return false };
+        *self = Self::new(&self.text[self.counted.0..], separator, self.counted.1);
+        true
     }
 
     /// The next row that is not empty: the line on which it ends, and its trimmed cells.

@@ -25,15 +25,9 @@ pub(crate) struct Dispatch {
     key: Option<[u8; 32]>,
     /// For each desk, the secret under a mask that only its own key can work out.
     shares: Vec<[u8; 32]>,
-    /// They end a signed plan that has any.
+    /// They are a section of their own.
     #[serde(skip)]
     pub(crate) bridges: BTreeSet<Bridge>,
-}
-
-impl Dispatch {
-    pub(crate) fn with_bridges(self, bridges: BTreeSet<Bridge>) -> Self {
-        Self { bridges, ..self }
-    }
 }
 
 /// The last secret of a replaced key's chain, for whoever has the first that its successor has used.

@@ -30,6 +30,9 @@ pub(crate) struct Past {
     /// no plan is refused for lacking one.
     #[serde(skip)]
     pub revocations: BTreeSet<(NodeId, Option<u32>)>,
+    /// The latest plan with deputies' additions that the operator had when signing, or zero.
+    #[serde(skip)]
+    pub last_added: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -206,6 +209,8 @@ impl Plan {
             let past = &mut self.past;
             past.since = past.since.max(earlier.past.since.or(Some(earlier.serial)));
             past.retired.extend(earlier.past.retired.iter().chain(&absences));
+            let added = earlier.additions().next().map_or(earlier.past.last_added, |_| earlier.serial);
+            past.last_added = past.last_added.max(added);
             past.revocations.extend(&earlier.past.revocations);
             past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
         }

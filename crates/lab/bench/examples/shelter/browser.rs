@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 
 /// What a browser opens to one server.
 const CONNECTIONS: usize = 6;
-pub const ENGINE: &str = "phone/built/engine_bg.wasm";
+pub const ENGINE: &str = harbor_page::PACKED_ENGINE;
 
 /// The engine comes first, as the page asks for it first.
 static FILES: LazyLock<Vec<&str>> = LazyLock::new(|| {

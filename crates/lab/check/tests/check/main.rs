@@ -3,3 +3,4 @@ mod families;
 mod play;
 mod promises;
 mod restores;
+mod stalls;

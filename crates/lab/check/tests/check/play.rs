@@ -5,7 +5,9 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_check::{Fault, Options, Report, check};
 use harbor_region::{NodeId, Region};
-use harbor_scenario::{Action, Body, Digest, Event, Message, MessageId, Paths, Place, Reason, Resident};
+use harbor_scenario::{
+    Action, AirCourse, Body, Digest, Event, Message, MessageId, Paths, Place, Reason, Resident,
+};
 use harbor_scenario::{ChannelSummary, ResidentId, Scenario, Step, Summary, What};
 
 pub const ANA: ResidentId = ResidentId(0);
@@ -16,7 +18,9 @@ pub struct Play {
     pub events: Vec<(f64, What)>,
     pub ended_s: f64,
     pub over_duty: u64,
+    pub air: AirCourse,
     pub options: Options,
+    pub region: &'static str,
 }
 
 pub fn body(id: u64) -> String {
@@ -78,7 +82,9 @@ pub fn honest() -> Play {
         ],
         ended_s: 1000.0,
         over_duty: 0,
+        air: AirCourse::default(),
         options: Options::default(),
+        region: "node = [{name='a', kind='radio', storage_mib=1}, {name='b', kind='radio', storage_mib=1}]",
     }
 }
 
@@ -113,21 +119,19 @@ impl Play {
     }
 
     pub fn report(mut self) -> Report {
-        let nodes =
-            "node = [{name='a', kind='radio', storage_mib=1}, {name='b', kind='radio', storage_mib=1}]";
         let residents =
             [("ana", 0), ("ben", 1)].map(|(name, home)| Resident { name: name.into(), home: NodeId(home) });
-        self.steps.push((1000.0, Action::End));
+        self.steps.push((self.ended_s.max(1000.0), Action::End));
         self.steps.sort_by(|a, b| a.0.total_cmp(&b.0));
         self.events.sort_by(|a, b| a.0.total_cmp(&b.0));
         let at = Duration::from_secs_f64;
         let steps = self.steps.into_iter().map(|(t, action)| Step { at: at(t), action }).collect();
         let events: Vec<_> = self.events.into_iter().map(|(t, what)| Event { at: at(t), what }).collect();
         let scenario =
-            Scenario::new(Region::parse(nodes).expect("valid"), residents.into(), Vec::new(), steps);
+            Scenario::new(Region::parse(self.region).expect("valid"), residents.into(), Vec::new(), steps);
         let channels =
             [("air".into(), ChannelSummary { over_duty: self.over_duty, ..Default::default() })].into();
-        let summary = Summary { ended_s: self.ended_s, channels, ..Summary::default() };
+        let summary = Summary { ended_s: self.ended_s, channels, air: self.air, ..Summary::default() };
         check(&scenario, &events, &summary, self.options).expect("a sound timeline")
     }
 

@@ -274,3 +274,36 @@ fn an_overdue_gap_must_end_once_its_app_has_run_for_a_lifetime() {
     play().breaks(Fault::MissingLate);
     play().after(150.0, Action::Move { resident: BEN, node: None }).holds();
 }
+
+/// Message 5 expires at 440 s. Ana is restored at 200 s, says at 210 s that she can't time it, and never says more.
+fn untimed() -> Play {
+    let play = restored(ANA, 150.0).after(140.0, send(5, Class::Normal, 300)).with(140.0, accepted(5, 4));
+    play.with(210.0, What::Untimed { id: MessageId::Number(5) })
+}
+
+#[test]
+fn untimed_stands_for_a_label_only_with_a_wrong_clock_or_no_gateway() {
+    let late = || untimed().with(530.0, expired(5));
+    let moving = |play: Play, at_s, node| play.after(at_s, Action::Move { resident: ANA, node });
+    let home = harbor_region::NodeId(0);
+    late().breaks(Fault::SilentlyDropped);
+    untimed().with(441.0, expired(5)).holds();
+    late().setting_clock(190, ANA, 90).holds();
+    late().setting_clock(190, BEN, 90).breaks(Fault::SilentlyDropped);
+    late().setting_clock(600, ANA, 90).breaks(Fault::SilentlyDropped);
+    late().after(190.0, Action::Clock { nodes: vec![home], shift_s: 90.0 }).holds();
+    late().after(190.0, Action::Kill(vec![home])).holds();
+    moving(late(), 190.0, None).holds();
+    moving(moving(late(), 190.0, None), 300.0, Some(home)).breaks(Fault::SilentlyDropped);
+}
+
+#[test]
+fn only_a_restore_since_the_send_or_a_wrong_clock_excuses_untimed() {
+    let said = || What::Untimed { id: MessageId::Number(2) };
+    honest().with(50.0, said()).breaks(Fault::OverdueEarly);
+    honest().with(50.0, said()).setting_clock(40, ANA, 90).holds();
+    restored(ANA, 150.0).with(50.0, said()).breaks(Fault::OverdueEarly);
+    let later = restored(ANA, 150.0).after(300.0, send(5, Class::Normal, 100)).with(300.0, accepted(5, 4));
+    let later = later.with(401.0, expired(5));
+    later.with(310.0, What::Untimed { id: MessageId::Number(5) }).breaks(Fault::OverdueEarly);
+}

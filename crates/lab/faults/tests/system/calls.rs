@@ -42,10 +42,47 @@ fn answers(outcome: &Outcome) -> usize {
 #[test]
 fn one_press_reaches_only_the_nearest_desk() {
     let mut story = chain();
+    story.takers = vec![BOB];
     call(&mut story, 60);
     story.go(HOUR_S, ANN, 0);
     let outcome = story.play(2 * HOUR_S, &[]);
     assert!(matches!(shown(&outcome)[..], [(BOB, ..65)]) && answers(&outcome) == 1);
+}
+
+/// Eighty people call at once. Bob's desk is one hop away, and Cai's two, by other channels.
+fn crowd_between_desks() -> Story {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1], &[0, 2], &[2, 3]]);
+    (story.desks, story.takers, story.crowd) = (vec![BOB, CAI], vec![BOB, CAI], vec![0; 80]);
+    for number in 0..80 {
+        let (id, text) = (MessageId::Number(number.into()), "The water is at the door".into());
+        story.at(60, Action::Call(Notice { id, from: ResidentId(3 + number), text }));
+    }
+    story
+}
+
+#[test]
+fn a_full_channel_sheds_calls_to_a_desk_that_another_leads_to() {
+    let shown = shown(&crowd_between_desks().play(HOUR_S, &["unshown=0"]));
+    let count = |desk| shown.iter().filter(|it| it.0 == desk).count();
+    assert!(count(BOB) >= 40 && count(CAI) >= 10, "{shown:?}");
+    assert_eq!(shown.len(), 80, "some ring at both");
+}
+
+#[test]
+fn a_call_that_is_shed_to_a_dark_desk_comes_back_to_its_first() {
+    let mut story = crowd_between_desks();
+    leave(&mut story, 10, CAI);
+    assert_eq!(shown(&story.play(HOUR_S, &["unshown=0", "stalled=0"])).len(), 80);
+}
+
+#[test]
+fn one_that_a_staffed_desk_leaves_for_two_minutes_goes_by_radio_to_one_with_room() {
+    let mut story = chain();
+    call(&mut story, 60);
+    story.go(HOUR_S, ANN, 0);
+    let outcome = story.play(2 * HOUR_S, &[]);
+    assert!(matches!(shown(&outcome)[..], [(BOB, ..65), (CAI, 180..190)]), "{:?}", shown(&outcome));
+    assert_eq!(answers(&outcome), 1);
 }
 
 #[test]
@@ -103,6 +140,7 @@ fn a_colleague_on_shift_takes_it_and_the_next_shift_has_it_too() {
     let mut story = chain();
     story.crowd = vec![1];
     story.desks.push(DEE);
+    story.takers = vec![DEE];
     leave(&mut story, 30, BOB);
     call(&mut story, 60);
     story.go(900, BOB, 1);
@@ -131,11 +169,12 @@ fn a_dispatcher_who_leaves_keeps_a_call_only_if_she_has_taken_it() {
         let mut story = chain();
         story.takers = takers;
         call(&mut story, 60);
-        leave(&mut story, 600, BOB);
+        // Before the call would go on from a desk that is merely busy.
+        leave(&mut story, 120, BOB);
         story.go(HOUR_S, ANN, 0);
         let shown = shown(&story.play(2 * HOUR_S, &[]));
         assert!(
-            shown.len() == desks && shown[1..].iter().all(|it| matches!(it, (CAI, 615..630))),
+            shown.len() == desks && shown[1..].iter().all(|it| matches!(it, (CAI, 135..150))),
             "{shown:?}"
         );
     }
@@ -197,6 +236,20 @@ fn untaken_calls_move_on_although_texts_have_used_their_duty() {
     assert_eq!(shown.iter().filter(|it| matches!(it, (CAI, ..1100))).count(), 6, "{shown:?}");
 }
 
+#[test]
+fn so_do_the_first_of_more_than_their_share_can_take() {
+    let mut story = Story::new([0, 0], &[], &[&[0, 1]]);
+    story.region.channels[0].duty = 0.01;
+    (story.desks, story.unattended, story.crowd) = (vec![BOB, CAI], vec![BOB], vec![0; 20]);
+    (0..30).for_each(|number| _ = story.send(10 + number, [ANN, CAI], 500));
+    for number in 0..20 {
+        let (id, from) = (MessageId::Number(900 + u64::from(number)), ResidentId(3 + number));
+        story.at(900, Action::Call(Notice { id, from, text: "help".into() }));
+    }
+    let shown = shown(&story.play(12 * HOUR_S, &[]));
+    assert!(shown.iter().filter(|it| matches!(it, (CAI, ..1200))).count() >= 4, "{shown:?}");
+}
+
 /// Bob's desk is unattended, and either of two relays leads to Cai's. One dies as the move passes, or just before or after.
 /// The air is then quiet, or full of texts.
 #[test]
@@ -240,8 +293,7 @@ fn a_shown_call_goes_round_to_the_other_part_of_its_county() {
 }
 
 #[test]
-#[should_panic(expected = "it stays in its part")]
-fn known_issue_a_shown_call_goes_round_where_only_radios_join_the_counties() {
+fn a_shown_call_goes_round_where_only_radios_join_the_counties() {
     for duty in [0.1, 0.01] {
         let mut story = Story::of_counties("aba", [0, 0], &[(0, 2, FIBER)], &[&[0, 1], &[1, 2]]);
         story.region.channels.iter_mut().for_each(|channel| channel.duty = duty);

@@ -258,10 +258,9 @@ fn a_text_that_is_lost_twice_while_its_origin_restarts_too_soon_comes_again() {
     assert!(wait_s < 1800, "it waits {wait_s} s for a later probe");
 }
 
-/// The text rots at Bob's home, and so does its probe. Nothing tells its origin, to whom that looks like a closed app.
+/// The text rots at Bob's home, and so does its probe. To its origin, that would look like a closed app.
 #[test]
-#[should_panic(expected = "for a later probe")]
-fn known_issue_a_text_that_rots_twice_at_a_home_with_only_a_radio_soon_comes_again() {
+fn a_text_that_rots_twice_at_a_home_with_only_a_radio_soon_comes_again() {
     let [once, twice] = [&[200][..], &[200, HOUR_S]].map(|times_s| {
         let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
         close(&mut story, 30, BOB);

@@ -134,8 +134,7 @@ fn mail_goes_round_to_one_who_has_gone_home_from_the_part_where_she_was_last_see
 
 /// The life that his app has forgotten had outbid an earlier one, which put its notes in a later era.
 #[test]
-#[should_panic(expected = "unshown")]
-fn known_issue_mail_follows_an_app_abroad_that_is_put_back_to_an_earlier_era() {
+fn mail_follows_an_app_abroad_that_is_put_back_to_an_earlier_era() {
     let mut story = Story::of_counties("aab", [0, 0], &[(0, 1, WIFI), (1, 2, WIFI)], &[]);
     story.untold = vec![BOB];
     story.at(10, Action::BackupApp(BOB));

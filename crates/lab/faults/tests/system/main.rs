@@ -1,5 +1,6 @@
 //! The whole system in virtual time: real apps, nodes, links and disks.
 
+mod ages;
 mod alerts;
 mod astray;
 mod borders;
@@ -19,18 +20,22 @@ mod full_modem;
 mod harsh;
 mod holders;
 mod lifetimes;
+mod lost_counties;
 mod mirrors;
 mod much_fiber;
 mod open_trials;
+mod partings;
 mod plaintext;
 mod probes;
 mod radios;
+mod readers;
 mod real_storm;
 mod rosters;
 mod seeds;
 mod shared_channel;
 mod silent_cut;
 mod slow_links;
+mod stalls;
 mod stories;
 mod story;
 mod stranded;

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::{LinkId, NodeId};
-use harbor_scenario::{Action, DiskState, Paths, ResidentId, StartDisk, What};
+use harbor_scenario::{
+    Action, Body, DiskState, Message, MessageId, Paths, ResidentId, StartDisk, Step, What,
+};
 
 use crate::story::*;
+use crate::stranded::load_open;
 
 const TEXTS: u64 = 60;
 
@@ -138,4 +141,41 @@ fn a_ward_and_its_mirror_do_not_both_give_up_custody() {
 #[test]
 fn a_saved_message_gets_to_a_second_disk_among_many_rollbacks() {
     crate::stranded::play_open("one_disk_41");
+}
+
+/// A node doesn't read a disk that fails, so it can't find that its mirror now has the only copy.
+fn damage_texts_while_their_disk_is(state: DiskState) {
+    let mut script = load_open("700509");
+    let [from, to] = [ResidentId(1), ResidentId(4)];
+    let (nodes, lifetime) = (vec![script.scenario.home(from)], Message::DEFAULT_LIFETIME);
+    let text = |n| Message {
+        id: MessageId::Number(n),
+        from,
+        to,
+        class: Class::Normal,
+        body: Body::Bytes(200),
+        lifetime,
+    };
+    let mut steps = vec![(0, Action::Move { resident: to, node: None })];
+    steps.extend((0..10).map(|n| (10, Action::Send(text(n)))));
+    steps.extend([(100, Action::Disk { nodes: nodes.clone(), state }), (101, Action::Send(text(10)))]);
+    steps.extend((0..10).map(|_| (200, Action::Corrupt(nodes.clone()))));
+    steps.extend([
+        (600, Action::Disk { nodes, state: DiskState::Healthy }),
+        (3000, Action::Move { resident: to, node: Some(script.scenario.home(to)) }),
+        (3000 + 86_400, Action::End),
+    ]);
+    let steps = steps.into_iter().map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action });
+    script.scenario = script.scenario.with_steps(steps.collect());
+    script.play().unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again() {
+    damage_texts_while_their_disk_is(DiskState::Slow(Duration::from_secs(2400)));
+}
+
+#[test]
+fn a_text_that_is_damaged_on_a_full_disk_soon_has_two_copies_again() {
+    damage_texts_while_their_disk_is(DiskState::Full);
 }

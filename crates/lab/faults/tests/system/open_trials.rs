@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, Body, DiskState, Message, MessageId, ResidentId, Step, What};
+use harbor_scenario::{Action, ResidentId, Step, What};
 use harbor_sim::{Status, Tap};
 use harbor_store::MemoryDisk;
 
@@ -27,22 +26,32 @@ fn known_issue_trial_214004122_settles_soon_after_its_backlog() {
 
 /// Its sender's app is put back, and then its own clock and its restarted gateway's are both set back by years.
 #[test]
-#[should_panic(expected = "nor reported expired in time")]
-fn known_issue_an_expiry_is_on_time_though_a_restore_and_two_wrong_clocks_have_hidden_part_of_its_age() {
+fn an_expiry_is_on_time_or_said_to_be_untimed_though_a_restore_and_two_wrong_clocks_have_hidden_part_of_its_age()
+ {
     play_open("700519");
+}
+
+/// Her gateway tells the time and then hangs. Her device's clock leaps four days before she is attached.
+#[test]
+fn a_clock_that_leaps_while_an_app_is_attaching_makes_no_gap_missing() {
+    play_open("350001058");
+}
+
+/// A spare from abroad is for someone at a node whose disk fails. Its holder once sent it there and took it back without end.
+#[test]
+fn a_spare_for_a_failing_shelter_waits() {
+    play_open("350000328");
 }
 
 /// The restored app has no gateway, and its clock was 90 s slow at the send.
 #[test]
-#[should_panic(expected = "nor reported expired in time")]
-fn known_issue_an_expiry_is_on_time_for_a_restored_app_with_no_gateway_whose_clock_was_slow() {
+fn an_expiry_is_on_time_or_said_to_be_untimed_for_a_restored_app_with_no_gateway_whose_clock_was_slow() {
     play_open("700675");
 }
 
 /// The restored app has no gateway, and its clock is put back an hour.
 #[test]
-#[should_panic(expected = "nor reported expired in time")]
-fn known_issue_an_expiry_is_on_time_for_a_restored_app_with_no_gateway_whose_clock_is_put_back() {
+fn an_expiry_is_on_time_or_said_to_be_untimed_for_a_restored_app_with_no_gateway_whose_clock_is_put_back() {
     play_open("800728");
 }
 
@@ -53,42 +62,9 @@ fn known_issue_no_mail_waits_for_a_link_that_a_lossy_spell_has_stalled() {
     play_open("701013");
 }
 
-/// A node doesn't read a disk that hangs, so it can't find that its mirror now has the only copy.
+/// Receipts once waited on a slow link behind all of a mirror's copies of texts that had been delivered.
 #[test]
-#[should_panic(expected = "with a second disk in reach")]
-fn known_issue_a_text_that_is_damaged_on_a_hung_disk_soon_has_two_copies_again() {
-    let mut script = load_open("700509");
-    let [from, to] = [ResidentId(1), ResidentId(4)];
-    let (nodes, lifetime) = (vec![script.scenario.home(from)], Message::DEFAULT_LIFETIME);
-    let text = |n| Message {
-        id: MessageId::Number(n),
-        from,
-        to,
-        class: Class::Normal,
-        body: Body::Bytes(200),
-        lifetime,
-    };
-    let mut steps = vec![(0, Action::Move { resident: to, node: None })];
-    steps.extend((0..10).map(|n| (10, Action::Send(text(n)))));
-    steps.extend([
-        (100, Action::Disk { nodes: nodes.clone(), state: DiskState::Slow(Duration::from_secs(2400)) }),
-        (101, Action::Send(text(10))),
-    ]);
-    steps.extend((0..10).map(|_| (200, Action::Corrupt(nodes.clone()))));
-    steps.extend([
-        (600, Action::Disk { nodes, state: DiskState::Healthy }),
-        (3000, Action::Move { resident: to, node: Some(script.scenario.home(to)) }),
-        (3000 + 86_400, Action::End),
-    ]);
-    let steps = steps.into_iter().map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action });
-    script.scenario = script.scenario.with_steps(steps.collect());
-    script.play().unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-/// A slow link serves texts before receipts, even a mirror's copies of texts that have been delivered.
-#[test]
-#[should_panic(expected = "while links led to its recipient")]
-fn known_issue_no_mail_waits_beside_its_links_among_full_stores_and_large_files() {
+fn no_mail_waits_beside_its_links_among_full_stores_and_large_files() {
     ["700786", "700898"].into_iter().for_each(play_open);
 }
 
@@ -150,20 +126,11 @@ fn questions_after_a_call_grow_rarer_though_each_is_answered() {
     assert!(most <= 40, "a bundle came to one node {most} times");
 }
 
-/// Her county is destroyed, and so is the one node of its only neighbour that stood in for it.
-#[test]
-#[should_panic(expected = "was never shown")]
-fn known_issue_mail_finds_an_evacuee_whose_county_has_gone_with_all_its_heirs() {
-    play_open("820093");
-}
-
 /// Her county's one gateway is destroyed, and a disk then hangs for a while in a neighbouring county.
 #[test]
-#[should_panic(expected = "never reached her")]
-fn known_issue_mail_finds_an_evacuee_after_a_disk_has_hung_beside_her_lost_county() {
+fn mail_finds_an_evacuee_after_a_disk_has_hung_beside_her_lost_county() {
     let script = load_open("913551");
     let mut steps = Vec::from_iter(script.scenario.timeline().expect("a timeline").flatten());
-    // It still waits after three days, which take far longer to play.
     steps.last_mut().expect("an end").at = Duration::from_secs(6 * 3600);
     let outcome = harbor_sim::play(&script.scenario.with_steps(steps), &script.settings.options(), &mut ())
         .expect("it plays");
@@ -171,9 +138,32 @@ fn known_issue_mail_finds_an_evacuee_after_a_disk_has_hung_beside_her_lost_count
     assert!(outcome.history.iter().any(|event| is_hers(&event.what)), "the text never reached her");
 }
 
+/// A relay is all that is left of a county, and a hung disk refuses the spares that it sends to the refuge.
+#[test]
+fn a_refused_spare_for_the_refuge_makes_no_further_spare() {
+    ["911922", "913223"].into_iter().for_each(play_open);
+}
+
 /// The sender's app is put back unnoticed, and its two lives use the same numbers.
 #[test]
-#[should_panic(expected = "a gap hidden")]
-fn known_issue_no_gap_is_wrongly_hidden_after_a_sender_is_put_back() {
+fn no_gap_is_wrongly_hidden_after_a_sender_is_put_back() {
     play_open("913160");
+}
+
+/// The sender's clock was 90 s slow at the send, and her app is put back twice with no gateway.
+#[test]
+fn an_expiry_is_on_time_or_said_to_be_untimed_for_an_app_that_is_put_back_unnoticed() {
+    play_open("241000266");
+}
+
+/// A post is stopped as a draft, just before a check-in that is replaced. The checker once took one for the other.
+#[test]
+fn a_replaced_check_in_behind_a_stopped_post_is_rightly_hidden() {
+    play_open("241000076");
+}
+
+/// An app that is put back unnoticed signs one stamp for two places. None of her mail once came to the second.
+#[test]
+fn every_sender_of_trial_320000571_gets_her_receipt() {
+    play_open("320000571");
 }

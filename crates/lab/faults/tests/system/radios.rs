@@ -113,8 +113,7 @@ fn median_of_crowd_s(dead_hubs: Vec<NodeId>) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the crowd waits")]
-fn known_issue_a_crowd_soon_leaves_a_dead_hub() {
+fn a_crowd_soon_leaves_a_dead_hub() {
     let [usual_s, waits_s @ ..] = [vec![], vec![NodeId(1)], vec![NodeId(2)]].map(median_of_crowd_s);
     assert!(waits_s.iter().all(|&it| it < 2 * usual_s), "the crowd waits {waits_s:?} s, and not {usual_s}");
 }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use harbor_faults::{Script, Trial, play_seeds};
+use harbor_faults::{Script, Trial, play_seeds, side_by_side};
 use harbor_region::ModemKind;
 
 /// Each of these once failed for a reason of its own, on the ideal modem. journal/fault-simulator.md says which.
@@ -12,6 +12,18 @@ const ONCE_FAILED: &[u64] = &[
     5460, 6061, 6848, 7189, 7291, 7838, 8075, 8175, 8649, 9412, 18363, 18895, 22079, 52249, 54259, 59926,
     84305, 101_010, 221_209, 1_019_921, 1_038_300, 1_102_190, 1_113_079, 2_062_220,
 ];
+
+fn on_ideal(&seed: &u64) -> (u64, Trial) {
+    (seed, Trial::draw_on(seed, ModemKind::Ideal))
+}
+
+fn all_pass(trials: Vec<(u64, Trial)>) {
+    let failure_of = |(seed, trial): (u64, Trial)| Some(format!("seed {seed}: {}", trial.play().err()?));
+    let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let failures: Vec<_> =
+        side_by_side(trials.into_iter(), threads, failure_of).into_iter().flatten().collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}
 
 #[test]
 fn the_first_seeds_pass() {
@@ -23,10 +35,7 @@ fn the_first_seeds_pass() {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for &seed in ONCE_FAILED {
-        let trial = Trial::draw_on(seed, ModemKind::Ideal);
-        trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
-    }
+    all_pass(ONCE_FAILED.iter().map(on_ideal).collect());
 }
 
 #[test]
@@ -48,11 +57,8 @@ const ONCE_UNTRACED: &[u64] = &[
 
 #[test]
 fn the_seeds_that_once_failed_untraced_pass() {
-    let ideal = ONCE_UNTRACED.iter().map(|&seed| (seed, Trial::draw_on(seed, ModemKind::Ideal)));
-    for (seed, trial) in ideal.chain([7_306_474, 7_328_808, 7_334_035].map(|seed| (seed, Trial::draw(seed))))
-    {
-        trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
-    }
+    let drawn = [7_306_474, 7_328_808, 7_334_035].map(|seed| (seed, Trial::draw(seed)));
+    all_pass(ONCE_UNTRACED.iter().map(on_ideal).chain(drawn).collect());
 }
 
 #[test]
@@ -90,4 +96,58 @@ fn accounts_equal_their_recounts_under_pressure() {
         let trial = Trial::draw(seed).with(&[Accounts, FullStores, LargeFiles, Quotas]);
         trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
+}
+
+#[test]
+fn the_first_seeds_pass_with_side_turns_fades_and_jammers() {
+    let has_sides =
+        |trial: &Trial| trial.script().scenario.region.channels.iter().any(|it| it.sides().is_some());
+    let trials = (1..).map(|seed| (seed, Trial::draw(seed).with(&[harbor_faults::Harsh::Sides])));
+    let trials = Vec::from_iter(trials.filter(|(_, trial)| has_sides(trial)).take(20));
+    for (_, trial) in &trials {
+        let (folder, drawn) = (tempfile::tempdir().unwrap(), trial.script());
+        drawn.save(folder.path()).unwrap();
+        let saved = Script::load(folder.path()).unwrap().scenario;
+        assert_eq!(saved.region.channels, drawn.scenario.region.channels);
+        assert!(saved.timeline().unwrap().all(|step| step.is_ok()));
+    }
+    all_pass(trials);
+}
+
+/// A release in the first, and an overdue answer in the second, came after their parts had had their turns.
+#[test]
+fn no_part_sleeps_through_what_a_later_one_has_left_it() {
+    let kinds =
+        ["clocks", "restores", "callers", "disks", "pockets", "crowds", "check-ins", "groups", "accounts"];
+    let kinds = kinds.map(|kind| kind.parse().unwrap());
+    all_pass([350_000_034, 350_000_404].map(|seed| (seed, Trial::draw(seed).with(&kinds))).into());
+}
+
+fn with_text_stalls(seed: u64) -> (u64, Trial) {
+    (seed, Trial::draw(seed).with(&[harbor_faults::Harsh::TextStalls]))
+}
+
+/// A relay dies with fifteen texts, and word that another's backlog has ended never reaches their origin.
+#[test]
+fn stale_news_of_a_backlog_holds_no_repair_up_for_two_hours() {
+    all_pass(vec![with_text_stalls(500_015)]);
+}
+
+/// A turn waits for half of the duty that texts may spend, and a text of 5 KB leaves a little less than that.
+#[test]
+#[should_panic(expected = "waited for two hours")]
+fn known_issue_long_texts_use_all_the_duty_that_they_may() {
+    // About every other throw of the dice is that late.
+    for dice in 1..=16 {
+        let mut script = with_text_stalls(500_161).1.script();
+        script.settings.seed = dice;
+        script.play().unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+/// Their reader has just come to the next node, but only her home is told, and that lies beyond a channel with no duty left.
+#[test]
+#[should_panic(expected = "waited for two hours")]
+fn known_issue_a_text_for_a_visitor_next_door_does_not_wait_for_the_way_to_her_home() {
+    all_pass(vec![with_text_stalls(500_127)]);
 }

@@ -34,6 +34,7 @@ pub struct Story {
     /// Each node's, if there are several.
     pub counties: Vec<String>,
     pub steps: Vec<Step>,
+    pub seed: u64,
 }
 
 impl Story {
@@ -67,6 +68,7 @@ impl Story {
             untold: Vec::new(),
             counties: Vec::new(),
             steps: Vec::new(),
+            seed: 1,
         }
     }
 
@@ -143,6 +145,6 @@ impl Story {
         (scenario.desks, scenario.unattended) = (self.desks, self.unattended);
         scenario.counties = self.counties;
         let devices = Devices { untold: self.untold, ..Devices::default() };
-        play_with(&scenario, &Options { seed: 1, devices, ..Options::default() }, tap, true, limits).0
+        play_with(&scenario, &Options { seed: self.seed, devices, ..Options::default() }, tap, true, limits).0
     }
 }

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use harbor_faults::{Failure, Pass, Script};
+use harbor_faults::{Failure, Pass, Script, side_by_side};
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded")
@@ -18,14 +18,8 @@ fn the_trials_that_once_stranded_mail_pass() {
         let script = Script::load(trial).unwrap();
         script.play().err().map(|failure| format!("{}: {failure}", script.settings.seed))
     };
-    // In one row they would outlast all the other tests together.
-    let failures = std::thread::scope(|scope| {
-        let rows = trials.chunks(trials.len().div_ceil(8));
-        let rows = Vec::from_iter(
-            rows.map(|row| scope.spawn(move || Vec::from_iter(row.iter().filter_map(failure_of)))),
-        );
-        Vec::from_iter(rows.into_iter().flat_map(|row| row.join().unwrap()))
-    });
+    let threads = std::thread::available_parallelism().unwrap();
+    let failures: Vec<_> = side_by_side(trials.iter(), threads, failure_of).into_iter().flatten().collect();
     assert_eq!(failures, [""; 0]);
 }
 
@@ -85,14 +79,20 @@ fn a_bundle_keeps_a_custodian_after_its_senders_home_is_rolled_back() {
     play_open("57002587");
 }
 
-/// Version 0.3.0 settles it in 11 hours.
-#[test]
-fn calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
-    let settled = match Script::load(&folder().with_file_name("late").join("51007570")).unwrap().play() {
+fn untaken_calls_settle(throw: u64) -> std::time::Duration {
+    let mut script = load_open("51007570");
+    script.settings.seed += throw;
+    match script.play() {
         Ok(Pass { settled, .. }) | Err(Failure::Late { settled, .. }) => settled,
         Err(worse) => panic!("{worse}"),
-    };
-    assert!(settled.as_secs() < 16 * 3600, "they hold it up for {settled:?}");
+    }
+}
+
+/// Any change to the air throws other dice, so it is played with several.
+#[test]
+fn calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
+    let settled = side_by_side(0..24, std::thread::available_parallelism().unwrap(), untaken_calls_settle);
+    assert!(settled.iter().all(|it| it.as_secs() < 16 * 3600), "they hold it up for {settled:?}");
 }
 
 #[test]

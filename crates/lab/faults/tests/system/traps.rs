@@ -1,10 +1,12 @@
 //! Mistakes of other delay-tolerant networks that only the whole system can show.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::Class;
+use harbor_region::{ChannelId, NodeId};
 use harbor_scenario::{Action, Body, MessageId, Paths, ResidentId, StartDisk, What};
-use harbor_sim::Outcome;
+use harbor_sim::{Outcome, RADIO_VERSION, Tap, Transmission};
 
 use crate::valley::{ANN, BOB, CAI, CITY, DEE, FARM, TOWN, Valley};
 
@@ -51,21 +53,38 @@ fn clocks_that_reset_or_leap_lose_and_misorder_nothing() {
     assert_eq!(valley.play(1, &mut ()).summary.drops.get("expired"), None);
 }
 
+/// By channel, the seconds of requests and their answers, and of all else.
+#[derive(Default)]
+struct Airtime(BTreeMap<ChannelId, [f64; 2]>);
+
+impl Tap for Airtime {
+    fn transmitted(
+        &mut self,
+        channel: ChannelId,
+        _: NodeId,
+        Transmission { start, end, frame, .. }: &Transmission,
+    ) {
+        // No other frame is so short, has no news and is no hello.
+        let is_probe = frame.len() <= 9 && frame[0] & 0x80 == 0 && !frame.starts_with(&[RADIO_VERSION, 0]);
+        self.0.entry(channel).or_default()[usize::from(!is_probe)] += (*end - *start).as_secs_f64();
+    }
+}
+
 #[test]
 fn an_idle_region_leaves_the_radios_silent_through_a_cut() {
-    // A thousandth of the hour, and as much again for health reports.
+    // A thousandth of the hour, and as much again for health reports. The probes of hearing come with those, and count apart.
     for (health, most_s) in [(false, 3.6), (true, 7.2)] {
         let mut valley = Valley::default();
         let fiber = Paths { links: vec![harbor_region::LinkId(0)], channels: Vec::new() };
         valley.at(600, Action::Cut { paths: fiber.clone(), from: None });
         valley.at(3600, Action::Restore(fiber));
-        let summary =
-            valley.play_with(&harbor_sim::Options { health, ..Default::default() }, &mut ()).summary;
-        assert!(
-            summary.channels.values().all(|channel| channel.airtime_s < most_s),
-            "{:?}",
-            summary.channels
-        );
+        let mut airtime = Airtime::default();
+        valley.play_with(&harbor_sim::Options { health, ..Default::default() }, &mut airtime);
+        let is_quiet = |&[probes_s, rest_s]: &[f64; 2]| match health {
+            true => probes_s < 3.6 && rest_s < most_s,
+            false => probes_s + rest_s < most_s,
+        };
+        assert!(!airtime.0.is_empty() && airtime.0.values().all(is_quiet), "{:?}", airtime.0);
     }
 }
 

@@ -8,6 +8,7 @@ mod shore;
 use std::time::Duration;
 
 use harbor_region::{Channel, Link, Medium, Node, NodeId, NodeKind, Region, Window};
+use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Map;
@@ -116,6 +117,14 @@ impl Land {
         self.channel(district.homes());
         self.districts.push(district);
         relay
+    }
+
+    /// One more district, far to the south, which only fiber joins to the first.
+    pub fn add_valley(&mut self, radios: usize, rng: &mut ChaCha8Rng) {
+        const SOUTH_KM: f64 = 40.0;
+        let place = |_| [0.0, -SOUTH_KM].map(|km| km + rng.random_range(0.0..3.0));
+        let relay = self.add_district(GATEWAYS_EACH, radios, place);
+        self.link(Medium::Fiber, NodeId(0), relay, None);
     }
 
     pub fn district_of(&self, home: NodeId) -> &District {

@@ -37,9 +37,13 @@ fn residents_for(land: &Land) -> usize {
     land.region.nodes.len() * RESIDENTS / NODES
 }
 
+pub fn land(map: Map, nodes: usize, rng: &mut ChaCha8Rng) -> Land {
+    Land::settle(map, nodes.div_ceil(DISTRICT_NODES), RADIOS_EACH, rng)
+}
+
 pub fn on(map: Map, nodes: usize, residents: Option<usize>, mut rng: ChaCha8Rng) -> Script {
     let districts = nodes.div_ceil(DISTRICT_NODES);
-    let land = Land::settle(map, districts, RADIOS_EACH, &mut rng);
+    let land = land(map, nodes, &mut rng);
     let residents = residents.unwrap_or(residents_for(&land));
     Script::new(land, residents, districts.div_ceil(DISTRICTS_EACH_DESK), rng)
 }

@@ -8,5 +8,6 @@ pub mod own;
 pub mod real;
 pub mod small;
 pub mod strains;
+pub mod weeks;
 
 const HOUR_S: f64 = 3600.0;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use harbor_region::{Antenna, Link, NodeId};
+use harbor_region::{Antenna, NodeId};
 use harbor_setup::Spectrum;
 
 use crate::ground::{Ground, spanning_forest};
@@ -45,7 +45,7 @@ pub struct Hop {
 impl<'a> Sites<'a> {
     pub fn of(ground: &'a Ground, spectrum: &'a Spectrum, demand: &Demand) -> Self {
         let (region, mut texts) = (ground.region(), BTreeMap::new());
-        let (island_of, _) = region.components(Link::is_lasting);
+        let (island_of, _) = region.components(|link| region.is_lasting(link));
         let is_apart = |[a, b]: [NodeId; 2]| island_of[a.index()] != island_of[b.index()];
         for &([a, b], count) in demand.iter().filter(|(ends, _)| is_apart(*ends)) {
             *texts.entry([a.min(b), a.max(b)]).or_default() += count;

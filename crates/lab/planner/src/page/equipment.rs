@@ -170,7 +170,7 @@ pub fn parts(findings: &Findings) -> Markup {
     let new = findings.planned.as_ref().map(|_| html! {
         th scope="row" { "Of that, the design's links and modems" } td {} td { (money(new_price(findings))) }
     });
-    let Prices { node, modem, wifi, wifi_km } = prices;
+    let Prices { node, modem, wifi, wifi_km, .. } = prices;
     let whose = if prices == Prices::GUESSED {
         "guesses in dollars or euros, so give your own"
     } else {

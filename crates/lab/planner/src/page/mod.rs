@@ -5,6 +5,7 @@ mod assumptions;
 mod equipment;
 mod losses;
 mod plan;
+mod power;
 mod spares;
 mod standing;
 mod verdict;
@@ -62,6 +63,7 @@ pub fn page(findings: &Findings) -> String {
         (card("Map", &map_note, scene.draw()))
         (losses::card(findings, &scene))
         (spares::card(findings))
+        (power::card(findings))
         @if trial.waits.radio_share > 0.0 {
             (card("How long messages wait", WAITS_NOTE, charts::waits(&trial.figures.curves)))
             (card("From where to where", PLACES_NOTE, charts::places(&scene, &trial.figures.trips)))

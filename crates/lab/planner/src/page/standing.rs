@@ -4,7 +4,9 @@ use harbor_draw::{parts, words};
 use maud::{Markup, html};
 
 use super::equipment::new_price;
-use super::verdict::{certainty, floors, gap, help, notes_on_today, standing, test, today, why_not};
+use super::verdict::{
+    certainty, condensing, floors, gap, help, notes_on_today, standing, test, today, why_not,
+};
 use super::{money, row_heading, span, table};
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::{Assessment, Findings, Waits};
@@ -75,8 +77,11 @@ pub fn card(findings: &Findings) -> Markup {
             }
         }
     };
+    let played = |what: &str, allowed: &str, cell: &dyn Fn(&Assessment) -> (String, bool)| {
+        row(what, allowed, &|it| if it.trial.is_known { cell(it) } else { ("not simulated".into(), false) })
+    };
     let wait = |what, most_s: f64, of: fn(Waits) -> f64| {
-        row(what, &words::span(most_s), &|network| {
+        played(what, &words::span(most_s), &|network| {
             (span(findings, of(network.waits())), of(network.waits()) > most_s)
         })
     };
@@ -91,10 +96,10 @@ pub fn card(findings: &Findings) -> Markup {
         row("Texts that must go by radio", "", &|network| {
             (words::percent(network.waits().radio_share), false)
         }),
-        row("Texts still waiting when the fiber returns", "", &|network| {
+        played("Texts still waiting when the fiber returns", "", &|network| {
             count(network.waits().unshown_texts as u64, false)
         }),
-        row("Photos still waiting then, or turned away", "", &|network| {
+        played("Photos still waiting then, or turned away", "", &|network| {
             count(network.waits().unshown_photos as u64, false)
         }),
     ];
@@ -114,7 +119,7 @@ pub fn card(findings: &Findings) -> Markup {
         @if networks.iter().any(|(_, network)| !network.stranded.is_empty()) {
             p.note { "The waits leave out mail that has no way at all, so they can grow as more sites are connected." }
         }
-        @for note in notes_on_today(findings).chain(certainty(findings)) { p.note { (note) } }
+        @for note in notes_on_today(findings).chain(certainty(findings)).chain(condensing(findings)) { p.note { (note) } }
         br;
         @if desks.is_empty() {
             p.warning { "No site is marked for dispatch, so this counts those who are outside the largest group of sites." }

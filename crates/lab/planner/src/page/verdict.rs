@@ -1,7 +1,7 @@
 //! The findings in sentences, which the page and the terminal share.
 
 use harbor_draw::words::{self, counted};
-use harbor_region::{Band, Channel, Link, NodeId, Permit, Region};
+use harbor_region::{Band, Channel, NodeId, Permit, Region};
 
 use super::equipment::new_equipment;
 use super::{kilobits, span};
@@ -18,11 +18,11 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
             .map(|wait_s| span(findings, wait_s));
         let stranded = words::count(findings.ground.residents_at(&network.stranded));
         let standing = standing(findings, network).1;
-        format!(
-            "{when}: {standing}.\n  Residents who can't reach {}: {stranded}. By radio: emergency p99 {emergency}, \
-            text median {median}, text p99 {p99}.",
-            help(findings)
-        )
+        let by_radio = match network.trial.is_known {
+            true => format!(" By radio: emergency p99 {emergency}, text median {median}, text p99 {p99}."),
+            false => String::new(),
+        };
+        format!("{when}: {standing}.\n  Residents who can't reach {}: {stranded}.{by_radio}", help(findings))
     };
     let mut lines = vec![test(), line(today(findings), &findings.today)];
     lines.extend(notes_on_today(findings).map(|note| format!("  {note}")));
@@ -47,10 +47,12 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
         }
     }
     lines.extend(certainty(findings));
+    lines.extend(condensing(findings));
     lines.extend(floors(findings));
     lines.extend(findings.gaps.iter().map(|bridge| gap(findings, bridge)));
     lines.extend(why_not(findings));
     lines.extend(super::spares::summary(findings));
+    lines.extend(super::power::summary(findings));
     lines
 }
 
@@ -82,7 +84,10 @@ pub fn notes_on_today(findings: &Findings) -> impl Iterator<Item = String> {
             "The waits without the design are rough, as they are scaled up from a storm {times} times shorter."
         )
     });
-    assumed.into_iter().chain(rough)
+    let unplayed = (!findings.today.trial.is_known).then(|| {
+        "Its waits were not simulated, as it has over a thousand modems on one channel. With --steps 0 they are, which can take hours.".into()
+    });
+    assumed.into_iter().chain(rough).chain(unplayed)
 }
 
 /// How far the verdict on the best network can be trusted, unless one storm has settled it.
@@ -97,6 +102,19 @@ pub fn certainty(findings: &Findings) -> Option<String> {
             "After {storms}, chance could still turn this verdict: the waits are near the test's, or few emergencies go by radio."
         )),
     }
+}
+
+/// Says so if the best network was played as a smaller stand-in.
+pub fn condensing(findings: &Findings) -> Option<String> {
+    let Assessment { region, trial, .. } = findings.best();
+    let played = trial.summary.nodes.len();
+    (1..region.nodes.len()).contains(&played).then(|| {
+        format!(
+            "To save time, neighbouring gateways with no modem were played as one, so {} stood for {}. The waits are estimates.",
+            counted(played as u64, "node"),
+            words::count(region.nodes.len() as u64)
+        )
+    })
 }
 
 /// A warning for each network that has too little air for the test, whatever its nodes do.
@@ -131,6 +149,7 @@ pub fn standing(findings: &Findings, network: &Assessment) -> (&'static str, Str
         stranded @ 1.. => {
             ("bad", format!("{} can't reach {}", counted(stranded, "resident"), help(findings)))
         }
+        0 if !network.trial.is_known => ("warning", "Not simulated".into()),
         0 if waits.emergency_p99_s > EMERGENCY_P99_S => {
             ("bad", format!("1 emergency in 100 waits {}", span(waits.emergency_p99_s)))
         }
@@ -249,7 +268,7 @@ pub fn why_not(findings: &Findings) -> Vec<String> {
 
 /// Of the shortest hops that join the islands of a channel's members.
 pub fn longest_hop(region: &Region, channel: &Channel) -> Option<[NodeId; 2]> {
-    let (island_of, _) = region.components(Link::is_lasting);
+    let (island_of, _) = region.components(|link| region.is_lasting(link));
     let km = |[a, b]: [NodeId; 2]| {
         if island_of[a.index()] == island_of[b.index()] { 0.0 } else { region.distance_km(a, b) }
     };

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use harbor_region::{Channel, ChannelId, Dialect, Link, Medium, NodeId, Region, Tuning};
-use harbor_setup::{Spectrum, range_scale, reach_km};
+use harbor_region::{Channel, ChannelId, Dialect, Medium, NodeId, Region, Tuning};
+use harbor_setup::{Spectrum, range_scale};
 
 use crate::ground::{Ground, INTERFERENCE_REACH};
 
@@ -23,7 +23,7 @@ impl<'a> Tuner<'a> {
     pub fn new(ground: &'a Ground, spectrum: &'a Spectrum) -> Self {
         let region = ground.region();
         let ((island_of, _), mut ways_on) =
-            (region.components(Link::is_lasting), vec![(None, Vec::new()); region.nodes.len()]);
+            (region.components(|link| region.is_lasting(link)), vec![(None, Vec::new()); region.nodes.len()]);
         let linked =
             region.links.iter().filter(|link| link.medium != Medium::Fiber).flat_map(|link| [link.a, link.b]);
         for site in linked.chain(ground.survey.dispatch_sites()) {
@@ -79,7 +79,7 @@ impl<'a> Tuner<'a> {
 
     /// `None` for a channel that the plan can't retune as a whole.
     fn tuning(&self, region: &Region, id: ChannelId) -> Option<Tuning> {
-        let (channel, like) = (&region.channels[id.index()], self.spectrum.like().radio);
+        let (channel, like) = (&region.channels[id.index()], &self.spectrum.like().radio);
         let mut modems = channel.members.iter().flat_map(|&site| &region.node(site).site.modems);
         let is_whole = modems.all(|modem| modem.channel != id || modem.dialect == Dialect::OfChannel);
         channel
@@ -94,7 +94,7 @@ impl<'a> Tuner<'a> {
         let ends = sites.first_chunk().zip(sites.last_chunk());
         let share =
             ends.map_or(1.0, |(&low, &high)| self.ground.advantage(low) / self.ground.advantage(high));
-        share * reach_km(self.ground.region(), channel)
+        share * self.ground.region().reach_km(channel)
     }
 
     fn is_exit(&self, site: NodeId) -> bool {
@@ -129,7 +129,7 @@ impl<'a> Tuner<'a> {
     /// joins the emptiest of the parts on which it has the most ways out.
     fn deal(&self, old: &Channel, count: usize) -> Option<Vec<Channel>> {
         // A part carries as far as the whole did, however near its own members are.
-        let range_km = old.range_km.or(Some((100.0 * reach_km(self.ground.region(), old)).ceil() / 100.0));
+        let range_km = old.range_km.or(Some((100.0 * self.ground.region().reach_km(old)).ceil() / 100.0));
         let (mut parts, mut alike) = (
             vec![Channel { members: Vec::new(), range_km, ..old.clone() }; count],
             BTreeMap::<_, Vec<_>>::new(),

@@ -107,7 +107,9 @@ fn where_no_site_can_connect_it_says_between_which_places_one_is_needed() {
 
 #[test]
 fn a_budget_holds_the_design_down_but_everyone_is_still_connected() {
-    let towns = draft(Band::Eu868, &[(0.0, 0.0, 700, ""), (7.0, 0.0, 700, "")]);
+    let mut towns = draft(Band::Eu868, &[(0.0, 0.0, 700, ""), (7.0, 0.0, 700, "")]);
+    // The radios must be too slow for these towns.
+    towns.side_turns = Some(false);
     let prices = harbor_planner::Prices { wifi: 5000.0, ..options().prices };
     let [rich, poor] =
         [None, Some(1.0)].map(|budget| findings(towns.clone(), &[], Options { prices, budget, ..options() }));

@@ -2,6 +2,7 @@
 
 mod design;
 mod growth;
+mod power;
 mod spectrum;
 
 use std::num::NonZero;
@@ -19,7 +20,15 @@ fn options() -> Options {
         retune: None,
         wifi_km: 15.0,
         radio_km: None,
-        prices: Prices { node: 100.0, modem: 150.0, wifi: 150.0, wifi_km: 50.0 },
+        prices: Prices {
+            node: 100.0,
+            modem: 150.0,
+            wifi: 150.0,
+            wifi_km: 50.0,
+            battery_wh: 0.5,
+            panel_w: 2.0,
+        },
+        dark_days: 5,
         budget: None,
         shortening: None,
         jobs: NonZero::new(2).expect("it is not zero"),

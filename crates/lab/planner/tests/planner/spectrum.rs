@@ -35,6 +35,7 @@ fn exposed(region: &Region) -> Vec<(NodeId, Vec<NodeId>)> {
 #[test]
 fn a_busy_channel_is_split_with_the_same_modems_and_power_and_every_house_keeps_two_ways_out() {
     let mut given = towns(2, 4.0, None);
+    given.side_turns = Some(false);
     for channel in &mut given.region.channels {
         channel.equip(ModemKind::Sx1262, channel.lora().map(|it| Tuning { power_dbm: 14, ..it }));
     }
@@ -55,6 +56,7 @@ fn a_busy_channel_is_split_with_the_same_modems_and_power_and_every_house_keeps_
 fn a_channel_with_too_few_ways_out_to_split_gets_a_faster_tuning_unless_it_is_to_be_kept() {
     let mut given = towns(1, 2.0, Some(8.0));
     given.residents[..2].fill(Some(800));
+    given.side_turns = Some(false);
     let slow =
         given.region.channels[0].lora().map(|it| Tuning { spreading_factor: 12, coding_rate: 8, ..it });
     given.region.channels[0].equip(ModemKind::Sx1262, slow);
@@ -93,6 +95,17 @@ fn the_floor_counts_every_way_round_and_names_the_narrowest() {
     assert_eq!([2, 3].map(|count| hours(floor(12_000.0, &chain[..count]))), [Some(2.0), None]);
     assert_eq!([5000.0, 23_000.0].map(|texts| hours(floor(texts, &chain))), [None, Some(2.0)]);
     assert_eq!(floor(12_000.0, &chain[..2]).map(|it| it.channel), Some(ChannelId(1)));
+}
+
+#[test]
+fn no_floor_is_claimed_where_side_turns_may_beat_it() {
+    let mut pair = region(&[0.0, 5.0], &[(0.1, &[0, 1])], "");
+    pair.equip(ModemKind::Sx1262);
+    let has_floor = |region: &Region| Floor::of(region, &[([NodeId(0), NodeId(1)], 20_000.0)]).is_some();
+    pair.clear_sides();
+    assert!(has_floor(&pair));
+    pair.give_sides(0);
+    assert!(!has_floor(&pair));
 }
 
 #[test]

@@ -62,7 +62,7 @@ impl LiveMap {
             .route("/scene", post(scene))
             .route("/fiber/cut", post(|state| act(state, |paths| Action::Cut { paths, from: None })))
             .route("/fiber/restore", post(|state| act(state, Action::Restore)));
-        let server = frame::serve(port, shell(&shared), routes.with_state(shared.clone()))?;
+        let server = frame::serve(port, shell(&shared), routes.with_state(shared.clone()), None)?;
         Ok(Self { server, shared })
     }
 

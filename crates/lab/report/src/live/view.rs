@@ -77,7 +77,7 @@ impl View {
             News::Report(id, report) => self.nodes[id.index()] = NodeView::of(self.at_s, report),
             News::Frame(channel, frame) if self.stage == Stage::Playing => {
                 let length_s = (frame.end - frame.start).as_secs_f64();
-                self.air.add(channel, frame.sender, self.at_s - length_s..self.at_s);
+                self.air.add(channel, frame.sender, frame.dial.side > 0, self.at_s - length_s..self.at_s);
                 self.frames += 1;
             }
             News::Frame(..) => {}

@@ -9,9 +9,9 @@ use harbor_draw::words;
 use harbor_region::Districts;
 use harbor_scenario::{AirCourse, DiskState};
 
-use super::past::{Harm, Outage, Part, Past};
 use super::queues::Queues;
 use super::ways::{Hop, Means, Way, Ways};
+use harbor_check::past::{Harm, Outage, Part, Past};
 
 /// What held a message for less than this share of its wait is not named.
 const NOTABLE_SHARE: f64 = 0.1;
@@ -46,10 +46,11 @@ impl Cause {
             Harm::Revoked => "revoked",
             Harm::Cut(None) => "cut",
             Harm::Cut(Some(_)) => "cut in one direction",
-            Harm::Lossy => "losing more than usual",
+            Harm::Lossy | Harm::Faded => "losing more than usual",
             Harm::Disk(DiskState::Full) => "on a full disk",
             Harm::Disk(DiskState::Slow(_)) => "on a slow disk",
             Harm::Disk(_) => "on a failing disk",
+            Harm::Corrupted => "had its disk damaged",
             Harm::Wiped => "started on an empty or older disk",
         };
         Self { recurs: false, ..Self::new(name_of(past, *part), fate, span_s.clone()) }
@@ -132,7 +133,10 @@ impl Inquiry<'_> {
             // It may then have been anywhere on its way, at any time.
             let on_way = real.hops.iter().flat_map(|hop| self.ways.outages(hop));
             let meanwhile = on_way.filter(|it| overlap_s(&it.span_s, &queued_s) >= 0.0);
-            outages.extend(meanwhile.filter(|it| it.harm == Harm::Wiped || is_notable(&it.span_s)));
+            outages.extend(
+                meanwhile
+                    .filter(|it| matches!(it.harm, Harm::Wiped | Harm::Corrupted) || is_notable(&it.span_s)),
+            );
         }
         let mut causes = Vec::from_iter(outages.into_iter().map(|outage| Cause::of(self.past, outage)));
         let closures = real.hops.iter().chain(&with_all.hops).map(|hop| self.closure(hop));

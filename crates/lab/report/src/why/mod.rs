@@ -4,7 +4,6 @@
 //! overloaded, and `causes` names what held it.
 
 mod causes;
-mod past;
 mod queues;
 mod ways;
 
@@ -20,10 +19,9 @@ use harbor_scenario::AirCourse;
 use maud::{Markup, html};
 
 use self::causes::{Cause, Inquiry};
-use self::past::Part;
-pub use self::past::Past;
 use self::queues::Queues;
 use self::ways::Ways;
+use harbor_check::past::{Part, Past};
 
 /// A few hops by radio take less on an idle network.
 const SLOW_S: f32 = 10.0;

@@ -8,8 +8,8 @@ use std::ops::Range;
 use harbor_check::Trip;
 use harbor_region::{LinkId, NodeId};
 
-use super::past::{Part, Past};
 use super::ways::{Means, Ways, sending_s};
+use harbor_check::past::{Part, Past};
 
 /// Each takes a search of the region.
 const MOST_SAMPLED: usize = 500;

@@ -8,7 +8,7 @@ use harbor_check::Trip;
 use harbor_region::{ChannelId, Link, LinkId, NodeId, Window};
 use harbor_scenario::ResidentId;
 
-use super::past::{Harm, Outage, Part, Past};
+use harbor_check::past::{Harm, Outage, Part, Past};
 
 /// About one frame, its answer, and the wait for a turn.
 const RADIO_HOP_S: f64 = 1.0;

@@ -8,7 +8,7 @@ use harbor_physics::Profile;
 use harbor_region::input::quoted;
 use harbor_region::{ChannelId, NodeId, Port, Region};
 
-use super::channel::ChannelHandle;
+use super::channel::{ChannelHandle, Commons};
 use super::listen;
 use crate::clock::Clock;
 
@@ -23,6 +23,7 @@ impl Channels {
         let mut lab = region.clone();
         lab.infer_modems();
         let (clock, lab, mut handles) = (Clock::new(), lab.in_lab(), Vec::new());
+        let commons = Commons::new(&lab, None, 0);
         for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
             if channel.members.first().is_some_and(|&first| region.is_guest(first)) {
                 continue;
@@ -44,7 +45,14 @@ impl Channels {
             };
             let listeners = channel.members.iter().map(listener).collect::<anyhow::Result<_>>()?;
             let rack = Rack::new(&lab, id, Profile::of(&lab.channels[id.index()]), 0);
-            handles.push(ChannelHandle::spawn(clock, rack, channel.members.clone(), listeners, |_| {})?);
+            handles.push(ChannelHandle::spawn(
+                clock,
+                (id, rack),
+                &commons,
+                channel.members.clone(),
+                listeners,
+                |_| {},
+            )?);
         }
         Ok(Self { _handles: handles })
     }

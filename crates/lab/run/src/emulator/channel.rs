@@ -5,13 +5,14 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_devices::{Rack, RackEvent};
-use harbor_physics::{AirTotals, Transmission};
-use harbor_region::NodeId;
+use harbor_physics::{AirTotals, Propagation, Spectrum, Transmission};
+use harbor_region::{ChannelId, NodeId, Region};
 use hdrhistogram::Histogram;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -29,9 +30,30 @@ pub(crate) struct ChannelRecord {
     pub lateness_us: Histogram<u64>,
 }
 
+/// What the channels' threads share.
+#[derive(Clone)]
+pub(super) struct Commons {
+    pub spectrum: Option<Spectrum>,
+    /// By channel, for a frame that reaches one from another.
+    bells: Arc<[OnceLock<Arc<Waker>>]>,
+}
+
+impl Commons {
+    pub fn new(region: &Region, paths: Option<Propagation>, seed: u64) -> Self {
+        let bells = region.channels.iter().map(|_| OnceLock::new()).collect();
+        Self { spectrum: Spectrum::if_needed(region, paths, seed), bells }
+    }
+
+    fn wake_reached(&self) {
+        while let Some(id) = self.spectrum.as_ref().and_then(Spectrum::poll_woken) {
+            self.bells[id.index()].get().into_iter().for_each(|bell| _ = bell.wake());
+        }
+    }
+}
+
 pub(super) struct ChannelHandle {
     changes: Sender<Change>,
-    bell: Waker,
+    bell: Arc<Waker>,
     thread: JoinHandle<io::Result<ChannelRecord>>,
 }
 
@@ -39,13 +61,16 @@ impl ChannelHandle {
     /// `listeners` has one for each member, and none of them blocks.
     pub fn spawn(
         clock: Clock,
-        rack: Rack,
+        (id, mut rack): (ChannelId, Rack),
+        commons: &Commons,
         members: Vec<NodeId>,
         listeners: Vec<std::net::TcpListener>,
         on_frame: impl Fn(&Transmission) + Send + 'static,
     ) -> io::Result<Self> {
         let (poll, (changes, changes_end)) = (Poll::new()?, mpsc::channel());
-        let bell = Waker::new(poll.registry(), BELL)?;
+        let bell = Arc::new(Waker::new(poll.registry(), BELL)?);
+        commons.bells[id.index()].get_or_init(|| Arc::clone(&bell));
+        commons.spectrum.iter().for_each(|spectrum| rack.air.join(spectrum));
         let mut listeners: Vec<_> = listeners.into_iter().map(TcpListener::from_std).collect();
         for (member, listener) in listeners.iter_mut().enumerate() {
             poll.registry().register(listener, Token(2 * member), Interest::READABLE)?;
@@ -53,6 +78,7 @@ impl ChannelHandle {
         let channel = Channel {
             clock,
             rack,
+            commons: commons.clone(),
             members,
             poll,
             hosts: listeners.iter().map(|_| None).collect(),
@@ -81,6 +107,7 @@ impl ChannelHandle {
 struct Channel {
     clock: Clock,
     rack: Rack,
+    commons: Commons,
     members: Vec<NodeId>,
     poll: Poll,
     listeners: Vec<TcpListener>,
@@ -188,6 +215,7 @@ impl Channel {
                 }
             }
         }
+        self.commons.wake_reached();
         now
     }
 }

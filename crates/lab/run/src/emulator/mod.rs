@@ -12,7 +12,7 @@ use std::net::{SocketAddr, TcpListener};
 use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_devices::Rack;
-use harbor_physics::{Profile, Wire};
+use harbor_physics::{Profile, Propagation, Spectrum, Wire};
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::{Action, Paths};
 use rand::{RngExt, SeedableRng};
@@ -21,8 +21,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
 pub use self::alone::Channels;
-use self::channel::ChannelHandle;
 pub(crate) use self::channel::ChannelRecord;
+use self::channel::{ChannelHandle, Commons};
 use self::link::Link;
 use crate::clock::Clock;
 use crate::layout::{Layout, Location};
@@ -52,6 +52,7 @@ pub(crate) struct Emulator {
     links: BTreeMap<LinkId, mpsc::UnboundedSender<Change>>,
     channels: BTreeMap<ChannelId, ChannelHandle>,
     links_of: BTreeMap<NodeId, Vec<LinkId>>,
+    spectrum: Option<Spectrum>,
     _link_threads: Runtime,
 }
 
@@ -60,7 +61,7 @@ impl Emulator {
     pub fn start(
         clock: Clock,
         region: &Region,
-        seed: u64,
+        (seed, paths): (u64, Option<Propagation>),
         layout: &mut Layout,
         locations: &[Location],
         watcher: &Watcher,
@@ -85,7 +86,7 @@ impl Emulator {
             }
         }
 
-        let mut channels = BTreeMap::new();
+        let (mut channels, commons) = (BTreeMap::new(), Commons::new(region, paths, seed));
         for (id, spot) in (0..).map(ChannelId).zip(&mut layout.modems).filter(|(_, spot)| spot.is_here) {
             let listeners = spot.at.iter_mut().map(listen).collect::<anyhow::Result<_>>()?;
             let channel = &region.channels[id.index()];
@@ -93,9 +94,10 @@ impl Emulator {
                 (Rack::new(region, id, Profile::of(channel), seed), channel.members.clone());
             let watcher = watcher.clone();
             let on_frame = move |frame: &_| watcher(News::Frame(id, frame));
-            channels.insert(id, ChannelHandle::spawn(clock, rack, members, listeners, on_frame)?);
+            channels
+                .insert(id, ChannelHandle::spawn(clock, (id, rack), &commons, members, listeners, on_frame)?);
         }
-        Ok(Self { links, channels, links_of, _link_threads: runtime })
+        Ok(Self { links, channels, links_of, spectrum: commons.spectrum, _link_threads: runtime })
     }
 
     pub fn set_zero(&self, zero: Instant) {
@@ -109,6 +111,7 @@ impl Emulator {
             Action::Restore(ref paths) => self.change(paths, Change::Cut { cut: false, from: None }),
             Action::Degrade { ref paths, loss } => self.change(paths, Change::Loss(loss)),
             Action::Duplicate { ref paths, chance } => self.change(paths, Change::Duplicate(chance)),
+            Action::Fade { .. } | Action::Jam { .. } => self.spectrum.iter().for_each(|it| it.act(action)),
             Action::Kill(ref nodes) => self.set_power(nodes, false),
             Action::Start { ref nodes, .. } => self.set_power(nodes, true),
             _ => {}

@@ -42,7 +42,8 @@ impl Bench {
         located[1].send_replace(Some(Listen { links: end_b.local_addr().unwrap(), ..layout.nodes[1].at }));
         let locations: Vec<_> = located.iter().map(|location| location.subscribe()).collect();
         let watcher: Watcher = Arc::new(|_| {});
-        let emulator = Emulator::start(Clock::new(), &region, 1, &mut layout, &locations, &watcher).unwrap();
+        let emulator =
+            Emulator::start(Clock::new(), &region, (1, None), &mut layout, &locations, &watcher).unwrap();
         Self { emulator, layout, fiber: Paths::of_carrier(&region, Some(Medium::Fiber)), end_b }
     }
 

@@ -28,6 +28,10 @@ pub enum Action {
     Call(Notice),
     /// A desk warns the whole region for 24 hours.
     Alert(Notice),
+    /// The resident posts a record in the register of who is safe.
+    Register(ResidentId),
+    /// The first looks the second up there.
+    LookUp(ResidentId, ResidentId),
     /// The operator signs a new plan, which revokes these nodes, and gives it to a resident's app.
     Publish {
         from: ResidentId,
@@ -49,6 +53,16 @@ pub enum Action {
         paths: Paths,
         chance: f64,
     },
+    /// Every radio path on these channels loses so much more, where signals have strengths.
+    Fade {
+        paths: Paths,
+        db: f64,
+    },
+    /// These side frequencies of the channels, which count from 1, are of no use. It ends any earlier jam.
+    Jam {
+        paths: Paths,
+        sides: Vec<u8>,
+    },
     Kill(Vec<NodeId>),
     Start {
         nodes: Vec<NodeId>,
@@ -66,6 +80,12 @@ pub enum Action {
     Disk {
         nodes: Vec<NodeId>,
         state: DiskState,
+    },
+    /// What the nodes' battery meters read until the next such step, across restarts. A flat one stops no node.
+    Charge {
+        nodes: Vec<NodeId>,
+        percent: u8,
+        is_draining: bool,
     },
     /// Damages one byte on each node's disk, at a place drawn from the run's seed.
     Corrupt(Vec<NodeId>),

@@ -18,12 +18,14 @@ use crate::{Body, CheckIn, Deed, GroupStep, Message, MessageId, Notice, Resident
 const LARGEST_BODY_BYTES: u64 = 256 << 20;
 /// About 317 years, either way.
 const LARGEST_SHIFT_S: f64 = 1e10;
+/// No signal outlasts it.
+const DEEPEST_FADE_DB: f64 = 200.0;
 const MOST_IGNORED_KEYS: usize = 32;
 
 type Read = fn(&Directory, Fields) -> Result<Action, FileError>;
 
 /// Each action's word, its keys, and how to read it.
-const ACTIONS: [(&str, (&[&str], Read)); 25] = [
+const ACTIONS: [(&str, (&[&str], Read)); 30] = [
     ("send", (&["t", "do", "id", "from", "to", "class", "text", "bytes", "lifetime_s"], Directory::send)),
     (
         "check_in",
@@ -37,11 +39,20 @@ const ACTIONS: [(&str, (&[&str], Read)); 25] = [
     ("post", (&["t", "do", "id", "group", "from", "text"], Directory::post)),
     ("call", (NOTICE, |names, line| names.notice(line).map(Action::Call))),
     ("alert", (NOTICE, |names, line| names.notice(line).map(Action::Alert))),
+    ("register", (ON_APP, |names, line| names.resident(line, "resident").map(Action::Register))),
+    (
+        "look_up",
+        (&["t", "do", "from", "to"], |names, line| {
+            Ok(Action::LookUp(names.resident(line, "from")?, names.resident(line, "to")?))
+        }),
+    ),
     ("publish", (&["t", "do", "from", "revoke"], Directory::publish)),
     ("cut", (&["t", "do", "names", "carrier", "from"], Directory::cut)),
     ("restore", (&["t", "do", "names", "carrier"], |names, line| names.paths(line).map(Action::Restore))),
     ("degrade", (&["t", "do", "names", "carrier", "loss"], Directory::degrade)),
     ("duplicate", (&["t", "do", "names", "carrier", "chance"], Directory::duplicate)),
+    ("fade", (&["t", "do", "names", "carrier", "db"], Directory::fade)),
+    ("jam", (&["t", "do", "names", "carrier", "sides"], Directory::jam)),
     ("kill", (ON_NODES, |names, line| names.nodes(line).map(Action::Kill))),
     ("start", (&["t", "do", "nodes", "disk"], Directory::start)),
     ("snapshot", (ON_NODES, |names, line| names.nodes(line).map(Action::Snapshot))),
@@ -49,6 +60,7 @@ const ACTIONS: [(&str, (&[&str], Read)); 25] = [
     ("resume", (ON_NODES, |names, line| names.nodes(line).map(Action::Resume))),
     ("clock", (&["t", "do", "nodes", "shift_s"], Directory::clock)),
     ("disk", (&["t", "do", "nodes", "state", "sync_s"], Directory::disk)),
+    ("charge", (&["t", "do", "nodes", "percent", "draining"], Directory::charge)),
     ("corrupt", (ON_NODES, |names, line| names.nodes(line).map(Action::Corrupt))),
     ("move", (&["t", "do", "resident", "node"], Directory::relocate)),
     ("restart_app", (ON_APP, |names, line| names.resident(line, "resident").map(Action::RestartApp))),
@@ -286,6 +298,18 @@ impl Directory {
         Ok(Action::Duplicate { paths: self.paths(line)?, chance: line.require("chance")?.number(0.0..=1.0)? })
     }
 
+    fn fade(&self, line: Fields) -> Result<Action, FileError> {
+        Ok(Action::Fade { paths: self.paths(line)?, db: line.require("db")?.number(0.0..=DEEPEST_FADE_DB)? })
+    }
+
+    fn jam(&self, line: Fields) -> Result<Action, FileError> {
+        let most = harbor_region::Sides::MOST_FREQUENCIES as u64;
+        Ok(Action::Jam {
+            paths: self.paths(line)?,
+            sides: line.each("sides", |side| Ok(side.whole(1..=most)? as u8))?,
+        })
+    }
+
     fn start(&self, line: Fields) -> Result<Action, FileError> {
         let disk = line.optional("disk", |disk| disk.word(&START_DISKS))?.unwrap_or(StartDisk::Kept);
         Ok(Action::Start { nodes: self.nodes(line)?, disk })
@@ -307,6 +331,12 @@ impl Directory {
             state => state,
         };
         Ok(Action::Disk { nodes: self.nodes(line)?, state })
+    }
+
+    fn charge(&self, line: Fields) -> Result<Action, FileError> {
+        let percent = line.require("percent")?.whole(0..=100)? as u8;
+        let is_draining = line.optional("draining", Value::flag)?.unwrap_or(true);
+        Ok(Action::Charge { nodes: self.nodes(line)?, percent, is_draining })
     }
 
     fn relocate(&self, line: Fields) -> Result<Action, FileError> {

@@ -35,6 +35,10 @@ impl<W: Write> Line<'_, W> {
             Action::Group(step) => self.in_group(step),
             Action::Call(notice) => self.notice("call", notice),
             Action::Alert(notice) => self.notice("alert", notice),
+            Action::Register(resident) => self.on_app("register", *resident),
+            Action::LookUp(from, to) => {
+                self.put("do", "look_up")?.resident("from", *from)?.resident("to", *to)
+            }
             Action::Publish { from, revoke } => {
                 let names = Vec::from_iter(revoke.iter().copied().map(name_of));
                 self.put("do", "publish")?.resident("from", *from)?.put("revoke", names)
@@ -46,6 +50,8 @@ impl<W: Write> Line<'_, W> {
             Action::Restore(paths) => self.on_paths("restore", paths),
             Action::Degrade { paths, loss } => self.put("do", "degrade")?.names(paths)?.put("loss", loss),
             Action::Duplicate { paths, chance } => self.on_paths("duplicate", paths)?.put("chance", chance),
+            Action::Fade { paths, db } => self.on_paths("fade", paths)?.put("db", db),
+            Action::Jam { paths, sides } => self.on_paths("jam", paths)?.put("sides", sides),
             Action::Kill(nodes) => self.on_nodes("kill", nodes),
             Action::Start { nodes, disk } => {
                 self.on_nodes("start", nodes)?.put("disk", word_for(&START_DISKS, *disk))
@@ -55,6 +61,9 @@ impl<W: Write> Line<'_, W> {
             Action::Resume(nodes) => self.on_nodes("resume", nodes),
             Action::Clock { nodes, shift_s } => self.on_nodes("clock", nodes)?.put("shift_s", shift_s),
             Action::Disk { nodes, state } => self.on_nodes("disk", nodes)?.disk_state(*state),
+            Action::Charge { nodes, percent, is_draining } => {
+                self.on_nodes("charge", nodes)?.put("percent", percent)?.put("draining", is_draining)
+            }
             Action::Corrupt(nodes) => self.on_nodes("corrupt", nodes),
             Action::Move { resident, node } => self.on_app("move", *resident)?.put("node", node.map(name_of)),
             Action::RestartApp(resident) => self.on_app("restart_app", *resident),

@@ -21,6 +21,7 @@ impl Shard {
             Action::Duplicate { ref paths, chance } => {
                 self.change(paths, |_| {}, |air| air.set_duplicate_chance(chance), tap)
             }
+            Action::Fade { .. } | Action::Jam { .. } => self.spectrum.iter().for_each(|it| it.act(action)),
             Action::Kill(ref nodes) => nodes.iter().for_each(|&node| self.kill(node, tap)),
             Action::Start { ref nodes, disk } => {
                 self.own(nodes).into_iter().try_for_each(|node| self.start(node, disk, tap))?
@@ -35,6 +36,9 @@ impl Shard {
                 }
             }
             Action::Disk { ref nodes, state } => self.touch_each(nodes, |host| host.set_disk_state(state)),
+            Action::Charge { ref nodes, percent, is_draining } => {
+                self.touch_each(nodes, |host| host.set_charge(percent, is_draining))
+            }
             Action::Corrupt(ref nodes) => {
                 self.own(nodes).into_iter().for_each(|node| self.corrupt(node, tap))
             }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use harbor_bundle::Instant;
-use harbor_physics::{Launch, Transmission};
+use harbor_physics::{Launch, Spectrum, Transmission};
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::Action;
 use harbor_stack::{AppConnection, Input, Output, Status};
@@ -25,6 +25,7 @@ use crate::{Error, Tap, ZERO};
 
 /// All of a node's apps share one connection, which the node's next life may use again.
 const APPS_CONNECTION: AppConnection = AppConnection(0);
+const NEVER: Instant = Instant::from_micros(u64::MAX);
 
 /// Actors are numbered in the order in which they act within one instant: the channels, the links,
 /// the hosts, and then these. So an order finds all that was due by its time done.
@@ -49,6 +50,14 @@ pub(crate) enum Crossing {
     Channel(ChannelId, Launch),
 }
 
+/// A crossing on its way to one shard.
+#[derive(Clone)]
+pub(crate) struct Letter {
+    pub felt: Instant,
+    pub from: usize,
+    pub crossing: Crossing,
+}
+
 /// What a shard's turns leave for the world.
 #[derive(Default)]
 pub(crate) struct Yield {
@@ -56,6 +65,8 @@ pub(crate) struct Yield {
     pub frames: Vec<(ChannelId, Transmission)>,
     /// Each with the time at which it is first felt.
     pub crossings: Vec<(Instant, Crossing)>,
+    /// Those for links that are cut, which nobody feels before the stretch has ended.
+    pub held_up: Vec<Crossing>,
     pub statuses: Vec<(NodeId, Status)>,
     pub lives: Vec<Life>,
     pub failure: Option<Error>,
@@ -76,6 +87,7 @@ pub(crate) struct Parts {
     pub channels: Owned<Radios>,
     pub links: Owned<TcpLink>,
     pub hosts: Owned<Host>,
+    pub spectrum: Option<Spectrum>,
 }
 
 pub(crate) struct Shard {
@@ -84,20 +96,22 @@ pub(crate) struct Shard {
     pub channels: Owned<Radios>,
     links: Owned<TcpLink>,
     hosts: Owned<Host>,
+    spectrum: Option<Spectrum>,
     editions: Arc<Editions>,
     /// Places among the hosts.
     awaiting_drive: Vec<usize>,
     pub apps: Apps,
     /// In order of time.
     pub orders: VecDeque<(Instant, Order)>,
-    pub inbox: Vec<Crossing>,
+    /// In the order in which they are felt.
+    inbox: VecDeque<Letter>,
     pub out: Yield,
     region: Arc<Region>,
 }
 
 impl Shard {
     pub fn new(region: Arc<Region>, parts: Parts, town: Town, editions: Arc<Editions>) -> Self {
-        let Parts { channels, links, hosts } = parts;
+        let Parts { channels, links, hosts, spectrum } = parts;
         let actors = channels.items.len() + links.items.len() + hosts.items.len();
         Self {
             now: Instant::ZERO,
@@ -105,31 +119,46 @@ impl Shard {
             channels,
             links,
             hosts,
+            spectrum,
             editions,
             awaiting_drive: Vec::new(),
             apps: Apps::new(town),
             orders: VecDeque::new(),
-            inbox: Vec::new(),
+            inbox: VecDeque::new(),
             out: Yield::default(),
             region,
         }
     }
 
-    /// As of its last turn.
     pub fn deadline(&self) -> Instant {
-        self.agenda.first().0
+        let firsts =
+            self.inbox.front().map(|it| it.felt).into_iter().chain(self.orders.front().map(|it| it.0));
+        let due = firsts.fold(self.agenda.first().0, Instant::min);
+        if self.out.failure.is_some() { NEVER } else { due }
+    }
+
+    pub fn receive(&mut self, letters: Vec<Letter>) {
+        for letter in letters {
+            debug_assert!(letter.felt > self.now, "the schedule has let a shard play too far");
+            let place = self.inbox.partition_point(|it| (it.felt, it.from) <= (letter.felt, letter.from));
+            self.inbox.insert(place, letter);
+        }
     }
 
     /// Does all that is due up to and at this time.
     pub fn play(&mut self, until: Instant, tap: &mut dyn Tap) {
-        self.take_inbox();
         self.schedule_orders();
-        while let (due, actor) = self.agenda.first()
-            && due <= until
-        {
+        while self.out.failure.is_none() {
+            let (due, actor) = self.agenda.first();
+            if let Some(letter) = self.inbox.pop_front_if(|it| it.felt <= due.min(until)) {
+                self.take_over(letter.crossing);
+                continue;
+            } else if due > until {
+                return;
+            }
             self.now = due;
             if let Err(error) = self.serve(actor, tap).and_then(|()| self.drive_hosts(tap)) {
-                return self.out.failure = Some(error);
+                self.out.failure = Some(error);
             }
         }
     }
@@ -152,19 +181,22 @@ impl Shard {
         self.hosts.numbers.iter().map(|&number| NodeId::at(number)).collect()
     }
 
-    fn take_inbox(&mut self) {
-        for crossing in std::mem::take(&mut self.inbox) {
-            match crossing {
-                Crossing::Link(id, handover) => {
-                    let place = self.links.place(id.index());
-                    self.links.items[place].take_over(handover);
-                    self.review_link(place);
-                }
-                Crossing::Channel(id, launch) => {
-                    let place = self.channels.place(id.index());
-                    self.channels.items[place].handle_launch(launch);
-                    self.review_channel(place);
-                }
+    /// Between two stretches, as the timeline may then cut what is under way.
+    pub fn take_inbox(&mut self) {
+        std::mem::take(&mut self.inbox).into_iter().for_each(|letter| self.take_over(letter.crossing));
+    }
+
+    pub fn take_over(&mut self, crossing: Crossing) {
+        match crossing {
+            Crossing::Link(id, handover) => {
+                let place = self.links.place(id.index());
+                self.links.items[place].take_over(handover);
+                self.review_link(place);
+            }
+            Crossing::Channel(id, launch) => {
+                let place = self.channels.place(id.index());
+                self.channels.items[place].handle_launch(launch);
+                self.review_channel(place);
             }
         }
     }
@@ -233,6 +265,10 @@ impl Shard {
         let channel = &mut self.channels.items[place];
         self.out.crossings.extend(std::iter::from_fn(|| channel.poll_crossing()));
         self.agenda.set(place, channel.deadline(self.now));
+        while let Some(id) = self.spectrum.as_ref().and_then(Spectrum::poll_woken) {
+            let place = self.channels.place(id.index());
+            self.agenda.set(place, self.channels.items[place].deadline(self.now));
+        }
     }
 
     fn serve_link(&mut self, place: usize) {
@@ -287,6 +323,7 @@ impl Shard {
             let host = &mut self.hosts.items[place];
             tap.driven(self.now - ZERO, node, host.disk());
             if tap.wants_status(self.now - ZERO, node)
+                && !host.is_paused()
                 && let Some(status) = host.status(self.now)
             {
                 tap.status(self.now - ZERO, node, &status);

@@ -10,14 +10,14 @@ use std::time::Duration;
 use harbor_bundle::app::{Refusal, ToApp};
 use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, Standing};
 use harbor_region::NodeId;
-use harbor_routing::Journey;
+use harbor_routing::{Journey, Reserve};
 use harbor_store::{Disk, Key};
 
 use super::sessions::Session;
 use super::submission::RESUBMISSION_TIME;
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Claim, Course, Entry, Sender, Stage};
+use crate::custody::{Claim, Course, Entry, Flag, Move, Sender, Stage};
 use crate::whereabouts::addressing;
 
 /// The air has no room for bulk while texts, or it, would wait longer than this on its way.
@@ -32,6 +32,7 @@ const FILE_REST: Duration = Duration::from_secs(900);
 
 /// When to try again, where nothing gives a better guess.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
+const BATTERY_RETRY_AFTER: Duration = Duration::from_secs(1800);
 
 /// An app submits within a round trip and an upload. What it has not used by then no longer counts against it.
 const LEAVE_LIFE: Duration = Duration::from_secs(60);
@@ -101,6 +102,10 @@ impl Leaves {
         leave.map(|leave| leave.sealed_bytes)
     }
 
+    pub fn has(&self, request: u64) -> bool {
+        self.0.iter().any(|leave| leave.request == request)
+    }
+
     /// What counts against a request of this class. A file that is going up may never come, and is no reason to refuse a text.
     fn bytes(&mut self, now: Instant, class: Class) -> u64 {
         while self.0.len() >= MAX_LEAVES || self.0.front().is_some_and(|leave| leave.until <= now) {
@@ -149,6 +154,8 @@ impl Apps {
                 smaller @ Some(Refusal::TooLarge { .. }) => smaller,
                 _ => Some(too_large(most)),
             }
+        } else if class == Class::Bulk && cx.routes.reserve() != Reserve::Ample {
+            Some(Refusal::LowBattery { retry_after: BATTERY_RETRY_AFTER })
         } else if !has_room {
             cx.custody.note_quota_refusal(sender, class, sealed_bytes + leaves);
             Some(Refusal::Quota { retry_after: RETRY_AFTER })
@@ -173,6 +180,7 @@ impl Apps {
             Refusal::Quota { .. } => "refused_quota",
             Refusal::Overload { .. } => "refused_overload",
             Refusal::TooLarge { .. } => "refused_too_large",
+            Refusal::LowBattery { .. } => "refused_low_battery",
         });
         self.tell(app, ToApp::Refused { request, refusal });
     }
@@ -197,7 +205,7 @@ impl Apps {
             [bytes, 0].map(|bytes| cx.routes.estimate(cx.now, target, Lane::Bulk, bytes));
         // One at a time, so that any backlog shows before the next leaves.
         self.next_excess = cx.now + sending?.saturating_sub(waiting?).min(RETRY_AFTER);
-        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_let_out(true));
+        cx.custody.apply(entry.tag(key), Move::Mark(Flag::LetOut, true));
         None
     }
 
@@ -227,7 +235,7 @@ impl Apps {
             if places.iter().filter(copy).count() == 0 {
                 // It goes itself, and stays here for repair, of which every other try comes this way again.
                 let place = places[usize::from(entry.tries / 2) % places.len()];
-                cx.custody.set_course(key, Course::to(place, Stage::Forwarded));
+                cx.custody.apply(entry.tag(key), Move::Route(Course::to(place, Stage::Forwarded)));
                 return Some(Duration::ZERO);
             }
         }

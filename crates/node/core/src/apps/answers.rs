@@ -4,18 +4,20 @@
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
 //! node, and they share a frame. So does urgent news of a move, for want of which an emergency may wait, and much later any other urgent note.
 //! A call on its way to the next desk is far longer, so it joins them only when no emergency or answer waits, and within a share of the duty.
+//! Gateways' other notes about calls go before texts that lack duty only within a share too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{Call, Instant, Lane};
+use harbor_bundle::{Call, Deferral, Instant, Lane};
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
 use super::calls::wait_for;
 use super::desks::is_about_move;
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Role};
+use crate::custody::{Entry, Fingerprint, Move, Place, Role};
+use crate::transit::journey;
 use crate::whereabouts::tells_of_moves;
 
 /// About as many as fill a frame.
@@ -28,6 +30,9 @@ const MOST_AHEAD: u32 = 6;
 /// An answer that is overdue by this much goes whatever the pace. Its caller would soon send her call again, which is several
 /// times as long, and those copies would keep the answers off the air.
 const LONGEST_PACING: Duration = Duration::from_secs(15);
+/// Where no modem hears all others, answers that join a wave spoil the calls that converge on their desk. So there they wait this
+/// long for its end (journal/stalls.md).
+const HUBLESS_OVERDUE: Duration = Duration::from_secs(100);
 /// A phone may be on for only a minute.
 const MOVE_OVERDUE: Duration = Duration::from_secs(10);
 const NOTE_OVERDUE: Duration = Duration::from_secs(300);
@@ -35,6 +40,10 @@ const NOTE_OVERDUE: Duration = Duration::from_secs(300);
 /// Moves that join the emergencies take one part in so many of a window's duty. That is half of the least that texts leave.
 const MOVES_SHARE: u32 = 16;
 const MOVES_WINDOW: Duration = Duration::from_secs(3600);
+/// And the other notes one in so many, in the same window. Calls that nobody takes would otherwise fill a scarce radio with them for hours.
+const UPKEEP_SHARE: u32 = 10;
+/// About what a hop adds to a note.
+const OVERHEAD_BYTES: u32 = 24;
 
 #[derive(Default)]
 pub struct Answers {
@@ -48,6 +57,8 @@ pub struct Answers {
     rested_at: Instant,
     /// Another, for the duty that moves have taken as emergencies.
     moves_paid_at: Instant,
+    /// And a third, for what other notes about calls have taken from texts.
+    upkeep_paid_at: Instant,
 }
 
 impl Answers {
@@ -78,6 +89,7 @@ impl Answers {
                         MOVE_OVERDUE
                     }
                     Role::Note => NOTE_OVERDUE,
+                    _ if leaves_by_hubless(cx, key, &entry) => HUBLESS_OVERDUE,
                     _ => Call::ANSWER_OVERDUE,
                 };
                 let overdue_at = cx.now + patience.saturating_sub(entry.age(second));
@@ -98,9 +110,12 @@ impl Answers {
 
     fn review_moves<D: Disk>(&mut self, cx: &mut Context<D>) {
         for key in std::mem::take(&mut cx.custody.watched.desk_notes) {
-            if let Some(entry) = cx.custody.index.get(key).filter(|it| it.lane == Lane::UrgentReceipt)
-                && cx.custody.bundle(cx.now, key).is_some_and(|it| is_about_move(&it.envelope.sealed))
-            {
+            let Some((entry, note)) = cx.custody.index.get(key).zip(cx.custody.peek(cx.now, key)) else {
+                continue;
+            };
+            if !is_about_move(&note.envelope.sealed) {
+                self.charge_upkeep(cx, key, &entry, note.age);
+            } else if entry.lane == Lane::UrgentReceipt {
                 self.moves.insert((cx.now + Call::ANSWER_OVERDUE, key), entry.fingerprint);
             }
         }
@@ -125,6 +140,31 @@ impl Answers {
         }
     }
 
+    /// Past its share, a note takes its turn behind the texts that wait here.
+    fn charge_upkeep<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        key: Key,
+        entry: &Entry,
+        age: Duration,
+    ) -> Option<()> {
+        let journey = journey(cx, key, entry);
+        let port = cx.routes.route(cx.now, journey)?.hop.from;
+        let has_texts = cx.routes.queues_at(port).any(|queue| queue.lane == Lane::Text);
+        (has_texts && cx.routes.duty_used(port, Lane::Text) >= 1.0).then_some(())?;
+        let toll_s = f64::from(journey.sealed_bytes + OVERHEAD_BYTES)
+            / cx.routes.graph().segment(port).lasting_bytes_per_s();
+        if self.upkeep_paid_at <= cx.now + MOVES_WINDOW {
+            self.upkeep_paid_at =
+                self.upkeep_paid_at.max(cx.now) + Duration::from_secs_f64(toll_s) * UPKEEP_SHARE;
+        } else if entry.place == Place::Queued {
+            cx.tally.count("desk_notes_deferred");
+            cx.custody.apply(entry.tag(key), Move::Lane(Lane::Text));
+            cx.custody.apply(entry.tag(key), Move::Defer(Deferral::of(age)));
+        }
+        Some(())
+    }
+
     fn pop_oldest(&mut self) -> Option<((Instant, Key), Fingerprint)> {
         self.held.pop_first().inspect(|(place, _)| _ = self.answers.remove(place))
     }
@@ -142,8 +182,13 @@ impl Answers {
     }
 }
 
+fn leaves_by_hubless<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    let journey = journey(cx, key, entry);
+    cx.routes.first_air(cx.now, journey).is_some_and(|(_, port)| !cx.routes.has_hub(port))
+}
+
 fn promote<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) {
-    cx.custody.index.update(key, |entry| entry.lane = Lane::Emergency);
+    cx.custody.apply(entry.tag(key), Move::Lane(Lane::Emergency));
     if matches!(entry.place, Place::Leaving(_)) {
         cx.custody.requeue(key);
     }

@@ -2,7 +2,7 @@
 //!
 //! Only a home is sure to know all who share a mailbox, and anyone can make a key with another's hint and take its mail. So any
 //! other node sets such a message aside, for a claimant whom it hears of later, and for the home once IP reaches that.
-//! Nearly all are needless, so they give way long before the store is crowded.
+//! Nearly all are needless, so they give way long before the store is crowded. So do a home's `standbys`.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,8 @@ use harbor_store::{Disk, Key};
 
 use super::Apps;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Place, Role, Second, Stage};
+use crate::custody::{Course, Entry, Move, Place, Reason, Role, Second, Stage, Tag};
+use crate::whereabouts::standbys;
 
 /// A file may fill 55% beside this before any of it has to go.
 const FULLEST_PERCENT: u64 = 25;
@@ -37,11 +38,15 @@ impl Apps {
         {
             return false;
         }
-        let second = cx.custody.clock.second(cx.now);
         cx.tally.count("set_aside");
-        cx.custody.keep(key, second);
-        self.aside.0.insert((second, key));
+        self.keep_aside(cx, entry.tag(key));
         true
+    }
+
+    pub fn keep_aside<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag) {
+        let second = cx.custody.clock.second(cx.now);
+        cx.custody.keep(tag, second);
+        self.aside.0.insert((second, tag.key()));
     }
 
     /// The sweep's look at one that has been aside since this second.
@@ -54,6 +59,9 @@ impl Apps {
         has_news: bool,
     ) {
         self.aside.0.insert((since, key));
+        if entry.to.home == cx.me {
+            return standbys::review(cx, key, entry, has_news);
+        }
         // One who is alone there is the one who took it.
         let has_twin = has_news
             && cx.directory.claimants(entry.to).count() > 1
@@ -65,11 +73,9 @@ impl Apps {
             let Some(kind) = cx.custody.bundle(cx.now, key).map(|bundle| bundle.envelope.kind) else {
                 return;
             };
-            cx.custody.index.update(key, |entry| {
-                entry.deferral = entry.deferral.unmarked();
-                (entry.marks, entry.lane) =
-                    (entry.marks.with_standing(Standing::Repair), Standing::Repair.lane(kind))
-            });
+            cx.custody.apply(entry.tag(key), Move::Defer(entry.deferral.unmarked()));
+            cx.custody.apply(entry.tag(key), Move::Stand(Standing::Repair));
+            cx.custody.apply(entry.tag(key), Move::Lane(Standing::Repair.lane(kind)));
             cx.custody.send_on(key, Course::to(entry.to.home, Stage::Open));
         }
     }
@@ -88,7 +94,7 @@ impl Apps {
             }
             self.aside.0.pop_first();
             if is_there {
-                cx.custody.discard(key);
+                cx.custody.apply_at(key, Move::End(Reason::GaveWay));
             }
         }
     }

@@ -4,24 +4,32 @@
 //! stays, as its desk may be the first to come back. None of this is on disk: after a restart a call that is still
 //! here is sent on once more, and desks show it once.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToApp};
 use harbor_bundle::{Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, ResidentKey, Route, Standing};
 use harbor_region::{Desk, NodeId, Plan};
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Course, Entry, Fingerprint, Place, Role, Sender, Stage};
+use crate::custody::{Course, Entry, Fingerprint, Move, Place, Reason, Role, Sender, Stage};
 
 /// For comparing the ways to desks.
 const TYPICAL_CALL_BYTES: u32 = 64;
 /// A call that can't leave for this long is behind a fault that the routes don't know of. It is above the waits at one
 /// node in a storm on one frequency, where second copies would only add to the jam.
 const STUCK: Duration = Duration::from_secs(20);
+/// A call that has waited this long for a radio hop is *shed* to a desk that another channel leads to. On the same one,
+/// its longer way would only add to the jam (journal/stalls.md).
+const JAMMED: Duration = Duration::from_secs(3);
+/// The other way may carry less, and nothing here shows its queue. So a node sheds one call in this time, after a first few.
+const SHEDDING_GAP: Duration = Duration::from_millis(700);
+const SHED_AT_ONCE: u32 = 4;
 /// A way that takes a call this long waits for a link's window.
 const TOO_SLOW: Duration = Duration::from_secs(15 * 60);
 /// Looks at a call are a quarter of its stay apart, within these limits.
@@ -38,6 +46,8 @@ pub struct Calls {
     serial: Option<u64>,
     listed: Vec<Mailbox>,
     places: usize,
+    /// A leaky bucket for the calls that were shed, as the time at which it is empty.
+    shed_until: Instant,
 }
 
 struct Held {
@@ -107,7 +117,7 @@ impl Calls {
             let copy =
                 entry_of(cx, key, held).filter(|it| it.role == Role::Transit && !is_staffed(cx, it.to));
             if copy.is_some_and(|entry| !cx.routes.has_route(cx.now, entry.to.home)) {
-                cx.custody.discard(key);
+                cx.custody.apply_at(key, Move::End(Reason::Released));
             }
         }
     }
@@ -178,7 +188,10 @@ impl Apps {
             let is_unanswered = held.has_come_again || entry.role == Role::OwnMessage;
             let mut visitors = visitors(cx, &entry, &held);
             let is_due = held.is_due(cx.now, is_unanswered);
-            if (is_due || !visitors.is_empty()) && self.is_stranded(cx, key, &entry, stay) {
+            if held.sent_on.is_none() && stay >= JAMMED && self.shed(cx, key, &entry, stay).is_some() {
+                // Its origin keeps it for repair, and its other form has a record of its own.
+                held.since = cx.now;
+            } else if (is_due || !visitors.is_empty()) && self.is_stranded(cx, key, &entry, stay) {
                 if is_due {
                     self.try_next_desk(cx, key, &mut held);
                 }
@@ -224,6 +237,40 @@ impl Apps {
             held.sent_on.inspect(|(to, _)| self.desks.note_tried(cx, held.print, to.home));
             held.visitors.iter().for_each(|&to| self.desks.note_given(cx, held.print, to));
         }
+    }
+
+    /// A copy would add to the jam, so the call itself turns away. It does so only once, and so can't circle.
+    fn shed<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, stay: Duration) -> Option<()> {
+        (entry.lane == Lane::Emergency && matches!(entry.place, Place::Leaving(_))).then_some(())?;
+        (self.calls.shed_until < cx.now + SHEDDING_GAP * SHED_AT_ONCE).then_some(())?;
+        let (graph, bundle) = (cx.routes.graph().clone(), cx.custody.bundle(cx.now, key)?);
+        let mut call = Call::of(&bundle.envelope).filter(Call::is_unmoved)?;
+        let journey = |target| Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
+        let (jammed, _) = cx.routes.first_air(cx.now, journey(entry.course.target))?;
+        let desks = graph.plan().region.desks.iter().take(MOST_DISPATCHERS);
+        let clear = desks.map(|desk| {
+            let air = cx.routes.first_air(cx.now, journey(desk.home));
+            air.is_some_and(|(channel, port)| channel != jammed && !cx.routes.is_low_on_duty(port))
+                && wait_for(cx, desk.home).is_some_and(|wait| wait < stay)
+        });
+        let clear = Vec::from_iter(clear);
+        let to = self.nearest_desk(cx, |index| clear[index]).filter(|to| to.home != entry.to.home)?;
+        call.note_shed();
+        // One that is on the air already would ring at both desks.
+        let was_queued = Cell::new(false);
+        cx.routes.withdraw(Lane::Emergency, |ticket| {
+            cx.custody.redeem(ticket).filter(|&(it, _)| it == key).inspect(|_| was_queued.set(true)).is_some()
+        });
+        was_queued.get().then_some(())?;
+        let envelope = call.readdress(&bundle.envelope, to);
+        if send_copy(cx, Bundle { envelope, ..bundle }, None, false).is_none() {
+            cx.custody.requeue(key);
+            return None;
+        }
+        cx.custody.let_go_once_durable(key);
+        cx.tally.count("calls_shed");
+        self.calls.shed_until = self.calls.shed_until.max(cx.now) + SHEDDING_GAP;
+        Some(())
     }
 
     fn try_next_desk<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, held: &mut Held) {
@@ -278,8 +325,7 @@ impl Apps {
 /// If a call waits for a radio hop, the dispatchers for whom a copy would only wait behind it, and spend that hop's duty.
 fn desks_behind_same_hop<D: Disk>(cx: &mut Context<D>, key: Key) -> BTreeSet<usize> {
     let radio_hop = |cx: &mut Context<D>, target| {
-        let journey =
-            harbor_routing::Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
+        let journey = Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
         let hop = cx.routes.route(cx.now, journey).filter(|step| !step.is_blocked)?.hop;
         // A modem that is short of duty is so for all its neighbours.
         let neighbour = (!cx.routes.is_low_on_duty(hop.from)).then_some(hop.to);

@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use harbor_bundle::app::{Delivery, ToApp};
-use harbor_bundle::{Bundle, Instant, Kind, Lane};
+use harbor_bundle::{Bundle, BundleId, Instant, Kind, Lane};
 use harbor_store::{Disk, Key};
 
 use super::AppId;
 use super::Apps;
 use super::sessions::Session;
+use super::unproven::is_reader;
 use crate::context::Context;
 use crate::custody::{Fingerprint, Place, Role};
 
@@ -68,6 +69,8 @@ struct Offer {
     fingerprint: Fingerprint,
     bytes: u32,
     kind: Kind,
+    /// What its sender has said of whether it is for this resident.
+    is_theirs: Option<bool>,
 }
 
 #[derive(Default)]
@@ -104,6 +107,10 @@ impl Window {
         }
         self.previewed.extend(is_new.then_some((fingerprint, now + PREVIEW_REST)));
         is_new
+    }
+
+    pub(super) fn has_previewed(&self, now: Instant, id: BundleId) -> bool {
+        self.previewed.iter().any(|&(shown, until)| shown == Fingerprint::of(id) && now < until)
     }
 
     pub(super) fn forget_preview(&mut self, fingerprint: Fingerprint) {
@@ -186,7 +193,8 @@ impl Apps {
         self.tell(app, ToApp::Backlog { unanswered, waiting });
     }
 
-    pub fn hear_unsent_bytes(&mut self, bytes: usize) {
+    /// True if an app may now be handed more.
+    pub fn hear_unsent_bytes(&mut self, bytes: usize) -> bool {
         if self.deliveries.unsent_bytes.replace(bytes).is_some_and(|before| bytes < before) {
             for app in std::mem::take(&mut self.deliveries.parked) {
                 let Some(session) = self.sessions.get_mut(app) else { continue };
@@ -194,6 +202,7 @@ impl Apps {
                 self.deliveries.due.push_back(app);
             }
         }
+        !self.deliveries.due.is_empty()
     }
 
     pub fn deliver<D: Disk>(&mut self, cx: &mut Context<D>) {
@@ -246,13 +255,21 @@ impl Apps {
         {
             let (number, kind) = (self.deliveries.begin_turn(cx.now, bytes), bundle.envelope.kind);
             let urgent = kind == Kind::Emergency && entry.lane.is_urgent();
-            window.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes, kind });
+            let fingerprint = entry.fingerprint;
+            let is_theirs = is_reader(bundle.route.reader, fingerprint, resident);
+            window.unanswered.push(Offer { number, key, fingerprint, bytes, kind, is_theirs });
             if urgent && entry.role == Role::Transit && cx.custody.offers_mut().credit(key, resident) {
                 self.shares.credit(cx.now, resident);
             }
             self.tell(
                 app,
-                ToApp::Deliver(Delivery { number, envelope: bundle.envelope, age: bundle.age, urgent }),
+                ToApp::Deliver(Delivery {
+                    number,
+                    envelope: bundle.envelope,
+                    age: bundle.age,
+                    counting: bundle.route.counting,
+                    urgent,
+                }),
             );
         }
         Some(())
@@ -260,12 +277,11 @@ impl Apps {
 
     /// Shows the attached claimants a bundle that the store has no room for. A receipt may be all that can make some, and a
     /// message need not wait for what is held for others. Nobody takes custody by this, so it comes again.
-    pub fn preview<D>(&mut self, cx: &Context<D>, bundle: &Bundle) {
+    pub fn preview<D>(&mut self, cx: &Context<D>, id: BundleId, bundle: &Bundle) {
         let Bundle { envelope, age, .. } = bundle;
         if envelope.kind == Kind::Note || !cx.directory.is_attended(envelope.to) {
             return;
         }
-        let id = envelope.id();
         let (fingerprint, bytes) = (Fingerprint::of(id), envelope.sealed.len() as u32);
         let urgent = envelope.kind == Kind::Emergency && bundle.lane().is_urgent();
         let apps = cx.directory.claimants(envelope.to).filter_map(|claimant| claimant.app);
@@ -280,13 +296,27 @@ impl Apps {
                 continue;
             }
             let number = self.deliveries.begin_turn(cx.now, bytes);
-            window.unanswered.push(Offer { number, key: NO_KEY, fingerprint, bytes, kind: envelope.kind });
+            let is_theirs = is_reader(bundle.route.reader, fingerprint, *resident);
+            window.unanswered.push(Offer {
+                number,
+                key: NO_KEY,
+                fingerprint,
+                bytes,
+                kind: envelope.kind,
+                is_theirs,
+            });
             if envelope.kind == Kind::Bulk {
                 self.previews.begin_turn(cx.now, number, id, *resident);
             }
             self.tell(
                 app,
-                ToApp::Deliver(Delivery { number, envelope: envelope.clone(), age: *age, urgent }),
+                ToApp::Deliver(Delivery {
+                    number,
+                    envelope: envelope.clone(),
+                    age: *age,
+                    counting: bundle.route.counting,
+                    urgent,
+                }),
             );
         }
     }
@@ -304,7 +334,8 @@ impl Apps {
             return cx.tally.drop("answer_to_no_delivery");
         };
         // Nothing has opened to show that a stale one is theirs. Only a receipt is made again if that is wrong.
-        let is_taken = answer == Answer::Taken || answer == Answer::Stale && is_receipt(offer.kind);
+        let is_taken = offer.is_theirs != Some(false)
+            && (answer == Answer::Taken || answer == Answer::Stale && is_receipt(offer.kind));
         self.deliveries.end_turn(number);
         if session.window.waiting.iter().any(|keys| !keys.is_empty()) {
             self.deliveries.due.push_back(app);
@@ -323,6 +354,8 @@ impl Apps {
             cx.custody.offers_mut().serve(offer.key, resident, is_taken);
             if !is_taken {
                 self.handle_declined(cx, offer.key, &entry);
+            } else if offer.is_theirs.is_some() {
+                cx.custody.offers_mut().note_proven(offer.key);
             }
             self.close_round(cx, offer.key, &entry);
         }

@@ -1,277 +1,558 @@
 //! Sealed bytes that an app leaves here, and gets back whenever it attaches. An app that was restored from a backup
 //! learns from them whom it has forgotten, so they are mailed to one that takes the identity over at another node.
 //!
-//! An app leaves them again each time, and their loss costs it only time.
+//! An app leaves them again each time. The *pages* of its list of unconfirmed messages are all that tells a restored app of
+//! those, so no text is saved until they are written, and none is forgotten. The loss of any other piece costs only time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, MAILED_DEPOSIT, SINGLE_DEPOSIT, ToApp};
-use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Route};
-use harbor_store::{Disk, Key, Store};
+use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, ToApp, URGENT_PAGES, list_page};
+use harbor_bundle::{Instant, Kind};
+use harbor_region::NodeId;
+use harbor_store::{Disk, Key, Mark, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::Sender;
-use crate::custody::record::DEPOSIT_V1;
-use crate::whereabouts::addressing;
+use crate::custody::record::{DEPOSIT_V1, DEPOSIT_V2};
 
-/// Past this the residents who have been longest silent lose theirs. It holds a few thousand usual ones.
-const MOST_BYTES: usize = 4 << 20;
-/// Past this a resident's oldest pieces go.
-const MOST_BYTES_EACH: usize = 2 * LARGEST_DEPOSIT_BYTES;
+/// Past the first the residents who have been longest silent give up their room, and past the second no more is taken. The
+/// first holds the rosters of a full shelter with 25 unconfirmed messages each, beside the longest list.
+const MOST_BYTES: [usize; 2] = [48 << 20, 64 << 20];
+/// The same for pages on disk, as parts of the quota. One resident's may take the first.
+const LIST_DIVISORS: [u64; 2] = [8, 4];
+/// An emergency is saved whatever becomes of its page. So such pages have room up to this much memory, and this part of the quota.
+const URGENT_BYTES: usize = 72 << 20;
+const URGENT_DIVISOR: u64 = 3;
+/// Past the first a resident's oldest other pieces go, and past the second their list takes no more. It holds a full outbox's.
+const MOST_BYTES_EACH: [usize; 2] = [2 * LARGEST_DEPOSIT_BYTES, 24 << 20];
 /// What a piece costs in the tables.
-const PIECE_BYTES: usize = 128;
-/// Pieces past this part of the quota are kept until the node restarts.
+const PIECE_BYTES: usize = 256;
+/// Other pieces past this part of the quota are kept until the node restarts.
 const QUOTA_DIVISOR: u64 = 32;
+/// The longest that a page which has shrunk waits to be written.
+const SHRUNK_WAIT: Duration = Duration::from_secs(5);
 
+/// Whose it is, and its number.
+pub type Page = (Sender, u16);
+
+#[derive(Default)]
 pub struct Deposits {
-    /// Each with the serial of its latest piece.
-    held: FxHashMap<Sender, (u64, VecDeque<Piece>)>,
+    held: FxHashMap<Sender, Roster>,
+    pieces: FxHashMap<DepositId, Piece>,
     by_serial: BTreeMap<u64, Sender>,
     bytes: usize,
-    /// What more may go to the disk.
-    disk_bytes_left: i64,
-    /// The pieces that have come or gone since the mirror last looked.
+    /// Records that are removed once what stands for them is durable.
+    superseded: VecDeque<(Mark, Key)>,
+    /// Pages that have shrunk, and when they are written if the store has no other reason for a sync.
+    shrunk: Vec<DepositId>,
+    write_by: Option<Instant>,
+    last_mark: Mark,
+    quota_bytes: u64,
+    /// Of the other pieces, and of pages.
+    disk_bytes: [u64; 2],
+    /// Since the mirror last looked: the pages that have changed, with the versions that they have lost, and the other pieces
+    /// that have come or gone.
+    changed_pages: BTreeMap<Page, Vec<DepositId>>,
     changes: Vec<DepositId>,
+    /// The records of such versions, until the mirror has done with them.
+    former: FxHashMap<DepositId, (u16, Vec<u8>)>,
 }
 
 /// Names a piece by its resident and its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DepositId([u8; 8], [u8; 8]);
 
+#[derive(Default)]
+struct Roster {
+    /// Rises whenever it is added to.
+    serial: u64,
+    /// By page of the list, with all other pieces first, and then by age.
+    order: BTreeMap<Position, DepositId>,
+    /// Of the other pieces, and of the list.
+    bytes: [usize; 2],
+    list_disk_bytes: u64,
+    home: Option<NodeId>,
+    /// The pages that are not on disk as they stand.
+    unwritten: BTreeSet<(u16, DepositId)>,
+}
+
+type Position = (Option<u16>, i64);
+
 struct Piece {
-    id: DepositId,
+    position: Position,
     sealed: Bytes,
-    record: Option<Key>,
+    /// With its cost. It may still have the page that this has replaced.
+    record: Option<(Key, usize)>,
 }
 
-impl Piece {
-    /// It takes a copy, as the bytes may be a slice of a large buffer.
-    fn new(resident: Sender, sealed: &[u8], record: Option<Key>) -> Self {
-        let id = DepositId(resident.0, harbor_sync::print(sealed).to_le_bytes());
-        Self { id, sealed: Bytes::copy_from_slice(sealed), record }
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        [&[DEPOSIT_V1], &self.id.0[..], &self.sealed[..]].concat()
-    }
-
-    fn is_single(&self) -> bool {
-        self.sealed.first() == Some(&SINGLE_DEPOSIT)
-    }
-
-    fn cost(&self) -> usize {
-        PIECE_BYTES + self.sealed.len()
+impl DepositId {
+    fn of(resident: Sender, sealed: &[u8]) -> Self {
+        Self(resident.0, harbor_sync::print(sealed).to_le_bytes())
     }
 }
 
-fn cost(pieces: &VecDeque<Piece>) -> usize {
-    pieces.iter().map(Piece::cost).sum()
+impl Roster {
+    fn of_page(&self, page: Option<u16>) -> impl DoubleEndedIterator<Item = (i64, DepositId)> {
+        self.order.range((page, i64::MIN)..=(page, i64::MAX)).map(|(&(_, age), &id)| (age, id))
+    }
+
+    fn oldest(&self, page: Option<u16>) -> Option<DepositId> {
+        Some(self.of_page(page).next()?.1)
+    }
+
+    fn has_room(&self, sealed: &[u8]) -> bool {
+        let kind = usize::from(list_page(sealed).is_some());
+        self.bytes[kind] + cost(sealed) <= MOST_BYTES_EACH[kind]
+    }
 }
 
-fn decode(record: &[u8]) -> Option<(Sender, &[u8])> {
-    let (id, sealed) = record.strip_prefix(&[DEPOSIT_V1])?.split_first_chunk()?;
-    Some((Sender(*id), sealed))
+fn cost(sealed: &[u8]) -> usize {
+    PIECE_BYTES + sealed.len()
+}
+
+fn encode(id: DepositId, home: Option<NodeId>, sealed: &[u8]) -> Vec<u8> {
+    let Some(home) = home else { return [&[DEPOSIT_V1], &id.0[..], sealed].concat() };
+    let start = postcard::to_extend(&(id.0, home), vec![DEPOSIT_V2]).expect("a header always encodes");
+    [&start, sealed].concat()
+}
+
+fn decode(record: &[u8]) -> Option<(Sender, Option<NodeId>, &[u8])> {
+    match record.split_first()? {
+        (&DEPOSIT_V1, rest) => rest.split_first_chunk().map(|(id, sealed)| (Sender(*id), None, sealed)),
+        (&DEPOSIT_V2, rest) => {
+            postcard::take_from_bytes(rest).ok().map(|((id, home), sealed)| (Sender(id), Some(home), sealed))
+        }
+        _ => None,
+    }
 }
 
 impl Deposits {
     pub fn new(quota_bytes: u64) -> Self {
-        let disk_bytes_left = (quota_bytes / QUOTA_DIVISOR).cast_signed();
-        Self {
-            held: FxHashMap::default(),
-            by_serial: BTreeMap::new(),
-            bytes: 0,
-            disk_bytes_left,
-            changes: Vec::new(),
-        }
+        Self { quota_bytes, ..Self::default() }
     }
 
     /// Pieces that had no room on disk get it now, if there is more.
     pub fn set_quota<D: Disk>(&mut self, store: &mut Store<D>, [before, after]: [u64; 2]) {
-        self.disk_bytes_left +=
-            (after / QUOTA_DIVISOR).cast_signed() - (before / QUOTA_DIVISOR).cast_signed();
-        for resident in Vec::from_iter(self.by_serial.values().copied().filter(|_| after > before)) {
-            let mut pieces = self.take(resident);
-            pieces.iter_mut().for_each(|piece| self.write(store, piece));
-            self.put(resident, pieces);
+        self.quota_bytes = after;
+        for id in Vec::from_iter(self.ids().filter(|_| after > before)) {
+            self.write(store, id);
         }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = DepositId> {
-        self.by_serial.values().flat_map(|resident| &self.held[resident].1).map(|piece| piece.id)
+        self.by_serial.values().flat_map(|&resident| self.ids_of(resident))
+    }
+
+    fn ids_of(&self, resident: Sender) -> impl Iterator<Item = DepositId> {
+        self.held.get(&resident).into_iter().flat_map(|roster| roster.order.values().copied())
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        self.ids().filter_map(|id| self.page_of(id))
+    }
+
+    pub fn latest(&self, (resident, number): Page) -> Option<DepositId> {
+        Some(self.held.get(&resident)?.of_page(Some(number)).next_back()?.1)
+    }
+
+    pub fn page_of(&self, id: DepositId) -> Option<Page> {
+        let current = self.pieces.get(&id).and_then(|piece| piece.position.0);
+        Some((Sender(id.0), current.or_else(|| Some(self.former.get(&id)?.0))?))
     }
 
     pub fn record(&self, id: DepositId) -> Option<Vec<u8>> {
-        self.held.get(&Sender(id.0))?.1.iter().find(|piece| piece.id == id).map(Piece::encode)
+        match self.pieces.get(&id).zip(self.held.get(&Sender(id.0))) {
+            Some((piece, roster)) => Some(encode(id, roster.home, &piece.sealed)),
+            None => Some(self.former.get(&id)?.1.clone()),
+        }
+    }
+
+    /// True if it was a former version of a page.
+    pub fn drop_former(&mut self, id: DepositId) -> bool {
+        self.former.remove(&id).is_some()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !(self.changes.is_empty() && self.changed_pages.is_empty())
     }
 
     pub fn take_changes(&mut self) -> Vec<DepositId> {
         std::mem::take(&mut self.changes)
     }
 
+    pub fn take_changed_pages(&mut self) -> BTreeMap<Page, Vec<DepositId>> {
+        std::mem::take(&mut self.changed_pages)
+    }
+
     /// Takes up a record at the start. False if it is no deposit.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> bool {
-        let Some((resident, sealed)) = decode(bytes) else { return false };
-        let piece = Piece::new(resident, sealed, Some(record));
-        self.disk_bytes_left -= piece.cost() as i64;
-        let mut pieces = self.take(resident);
-        pieces.push_back(piece);
-        self.put(resident, pieces);
+        let Some((resident, home, sealed)) = decode(bytes) else { return false };
+        let id = DepositId::of(resident, sealed);
+        let earlier = self.unlist(id).and_then(|same| same.record);
+        self.superseded.extend(earlier.map(|(key, _)| (Mark::default(), key)));
+        self.list(id, home, sealed, Some((record, cost(sealed))), true);
         true
     }
 
     /// Takes in a record of another log, if it is a deposit. It may be an old backup's, so it stands before the pieces that
-    /// are here, and takes the room of none.
-    pub fn take_in<D: Disk>(&mut self, store: &mut Store<D>, record: &[u8]) {
-        let Some((resident, sealed)) = decode(record) else { return };
-        let mut piece = Piece::new(resident, sealed, None);
-        let is_wanted = |(_, pieces): &(_, VecDeque<Piece>)| {
-            pieces.iter().all(|it| it.sealed != sealed) && cost(pieces) + piece.cost() <= MOST_BYTES_EACH
-        };
-        if self.bytes + piece.cost() <= MOST_BYTES && self.held.get(&resident).is_none_or(is_wanted) {
-            self.write(store, &mut piece);
-            let mut pieces = self.take(resident);
-            pieces.push_front(piece);
-            self.put(resident, pieces);
+    /// are here, and takes the room of none. False if it is a page that has found no room.
+    pub fn take_in<D: Disk>(&mut self, store: &mut Store<D>, record: &[u8]) -> bool {
+        let Some((resident, home, sealed)) = decode(record) else { return true };
+        let (id, page) = (DepositId::of(resident, sealed), list_page(sealed));
+        if self.pieces.contains_key(&id) {
+            return true;
         }
-    }
-
-    pub fn add<D: Disk>(&mut self, store: &mut Store<D>, resident: Sender, sealed: &[u8], replaces: bool) {
-        if sealed.len() > LARGEST_DEPOSIT_BYTES {
-            return;
-        }
-        let mut pieces = self.take(resident);
-        // Most attachments leave what was here, and so write nothing.
-        let same =
-            pieces.iter().position(|piece| piece.sealed == sealed).and_then(|place| pieces.remove(place));
-        let mut piece = same.unwrap_or_else(|| Piece::new(resident, sealed, None));
-        let is_replaced =
-            |old: &Piece| old.is_single() == piece.is_single() && (replaces || piece.is_single());
-        while let Some(old) = pieces.iter().position(is_replaced).and_then(|place| pieces.remove(place)) {
-            self.forget(store, old);
-        }
-        while cost(&pieces) + piece.cost() > MOST_BYTES_EACH
-            && let Some(oldest) = pieces.pop_front()
+        if self.bytes + cost(sealed) > MOST_BYTES[usize::from(page.is_some())]
+            || self.held.get(&resident).is_some_and(|roster| !roster.has_room(sealed))
         {
-            self.forget(store, oldest);
+            return page.is_none();
         }
-        self.write(store, &mut piece);
-        pieces.push_back(piece);
-        self.put(resident, pieces);
-        while let Some(&oldest) = self.by_serial.values().next().filter(|_| self.bytes > MOST_BYTES) {
-            self.take(oldest).into_iter().for_each(|piece| self.forget(store, piece));
-        }
+        self.list(id, home, sealed, None, false);
+        self.note_new(id, page);
+        self.changes.extend(page.map(|_| id));
+        self.write(store, id);
+        true
     }
 
-    fn write<D: Disk>(&mut self, store: &mut Store<D>, piece: &mut Piece) {
-        self.changes.push(piece.id);
-        if piece.record.is_none() && self.disk_bytes_left >= piece.cost() as i64 {
-            piece.record = store.put(&piece.encode()).ok();
-            self.disk_bytes_left -= piece.record.map_or(0, |_| piece.cost() as i64);
+    /// False if it is a page that has found no room.
+    pub fn add<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        (resident, home): (Sender, NodeId),
+        sealed: &[u8],
+        replaces: bool,
+    ) -> bool {
+        let (id, page) = (DepositId::of(resident, sealed), list_page(sealed));
+        let last = page.and_then(|number| self.latest((resident, number)));
+        let last_bytes = last.map_or(0, |last| self.pieces[&last].sealed.len());
+        let is_urgent = page.is_some_and(|number| URGENT_PAGES.contains(&number));
+        let is_full = self.bytes + cost(sealed) > if is_urgent { URGENT_BYTES } else { MOST_BYTES[1] }
+            || page.is_some() && self.held.get(&resident).is_some_and(|roster| !roster.has_room(sealed));
+        if sealed.len() > LARGEST_DEPOSIT_BYTES || is_full && (last.is_none() || sealed.len() > last_bytes) {
+            return page.is_none();
         }
+        // Most attachments leave what was here, and so write nothing.
+        let is_written = page.is_none_or(|number| {
+            self.held.get(&resident).is_none_or(|roster| !roster.unwritten.contains(&(number, id)))
+        });
+        let same = self.unlist(id);
+        let is_written = is_written && same.as_ref().is_some_and(|same| same.record.is_some());
+        if same.is_none() || last.is_some_and(|last| last != id) {
+            self.note_new(id, page);
+        }
+        let mut record = same.and_then(|same| same.record);
+        while let Some(roster) = self.held.get(&resident)
+            && let Some(old) = roster.oldest(page)
+            && (page.is_some() || replaces || !roster.has_room(sealed))
+        {
+            match self.take_out(old) {
+                // A page's record is replaced where it is, so that no crash leaves neither.
+                its if page.is_some() && record.is_none() => record = its,
+                its => its.into_iter().for_each(|(key, _)| store.remove(key)),
+            }
+        }
+        self.list(id, Some(home), sealed, record, true);
+        if let Some((number, roster)) = page.zip(self.held.get_mut(&resident)).filter(|_| !is_written) {
+            roster.unwritten.insert((number, id));
+        }
+        if record.is_some() && sealed.len() < last_bytes {
+            self.shrunk.push(id);
+        } else {
+            self.write(store, id);
+        }
+        true
     }
 
-    fn forget<D: Disk>(&mut self, store: &mut Store<D>, piece: Piece) {
-        self.changes.push(piece.id);
-        if let Some(record) = piece.record {
-            store.remove(record);
-            self.disk_bytes_left += piece.cost() as i64;
+    /// Writes what has changed of a resident's list, before her message. False if some of it has no room.
+    pub fn write_list<D: Disk>(
+        &mut self,
+        store: &mut Store<D>,
+        resident: Sender,
+        is_emergency: bool,
+    ) -> bool {
+        let first = (if is_emergency { URGENT_PAGES.start } else { 0 }, DepositId([0; 8], [0; 8]));
+        while let Some(&(number, id)) =
+            self.held.get(&resident).and_then(|it| it.unwritten.range(first..).next())
+            && (!is_emergency || URGENT_PAGES.contains(&number))
+        {
+            if !self.write(store, id) {
+                return false;
+            }
         }
+        true
     }
 
-    fn put(&mut self, resident: Sender, mut pieces: VecDeque<Piece>) {
-        let serial = self.by_serial.last_key_value().map_or(0, |(latest, _)| latest + 1);
-        pieces.shrink_to_fit();
-        self.bytes += cost(&pieces);
+    /// Whether a text that was put off for its page is worth another try.
+    pub fn has_room(&self) -> bool {
+        self.bytes + cost(&[]) + LARGEST_DEPOSIT_BYTES <= MOST_BYTES[1]
+    }
+
+    /// True if it is written, now or already.
+    fn write<D: Disk>(&mut self, store: &mut Store<D>, id: DepositId) -> bool {
+        let Some((piece, roster)) = self.pieces.get_mut(&id).zip(self.held.get_mut(&Sender(id.0))) else {
+            return true;
+        };
+        let page = piece.position.0;
+        if page.map_or(piece.record.is_some(), |number| !roster.unwritten.contains(&(number, id))) {
+            return true;
+        }
+        let (before, after) = (piece.record.map_or(0, |it| it.1) as u64, cost(&piece.sealed) as u64);
+        let disk_bytes = &mut self.disk_bytes[usize::from(page.is_some())];
+        let fits =
+            |bytes: u64, divisor| after <= before || bytes - before + after <= self.quota_bytes / divisor;
+        let has_room = match page {
+            Some(number) if URGENT_PAGES.contains(&number) => fits(*disk_bytes, URGENT_DIVISOR),
+            Some(_) => fits(*disk_bytes, LIST_DIVISORS[1]) && fits(roster.list_disk_bytes, LIST_DIVISORS[0]),
+            None => fits(*disk_bytes, QUOTA_DIVISOR),
+        };
+        let record = encode(id, roster.home, &piece.sealed);
+        let put = |store: &mut Store<D>| match piece.record {
+            Some((key, _)) => store.replace(key, &record).map(|()| key),
+            None => store.put(&record),
+        };
+        let Some(key) = has_room.then(|| store.unhurried(put).ok()).flatten() else { return false };
+        (piece.record, *disk_bytes) = (Some((key, after as usize)), *disk_bytes - before + after);
+        if let Some(number) = page {
+            roster.list_disk_bytes = roster.list_disk_bytes - before + after;
+            roster.unwritten.remove(&(number, id));
+        }
+        true
+    }
+
+    /// A page that only drops settled messages is not worth a sync of its own.
+    pub fn drive<D: Disk>(&mut self, now: Instant, store: &mut Store<D>) {
+        while let Some((_, key)) = self.superseded.pop_front_if(|(mark, _)| *mark <= store.durable()) {
+            store.remove(key);
+        }
+        if !self.shrunk.is_empty()
+            && (store.mark() != self.last_mark || *self.write_by.get_or_insert(now + SHRUNK_WAIT) <= now)
+        {
+            self.write_by = None;
+            std::mem::take(&mut self.shrunk).into_iter().for_each(|id| _ = self.write(store, id));
+        }
+        self.last_mark = store.mark();
+    }
+
+    /// Whether a page that has shrunk can share the sync of something that has been stored since the last drive.
+    pub fn can_share_sync(&self, mark: Mark) -> bool {
+        !self.shrunk.is_empty() && mark != self.last_mark
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.write_by
+    }
+
+    /// The resident who has been longest silent, with her home, if her room is needed.
+    pub(super) fn surplus(&self) -> Option<(Sender, Option<NodeId>)> {
+        let is_needed =
+            self.bytes > MOST_BYTES[0] || self.disk_bytes[1] > self.quota_bytes / LIST_DIVISORS[0];
+        let &resident = self.by_serial.values().next().filter(|_| is_needed)?;
+        Some((resident, self.held[&resident].home))
+    }
+
+    /// Counts her as just heard from. False if she has nothing here.
+    pub(super) fn renew(&mut self, resident: Sender) -> bool {
+        let serial = self.by_serial.last_key_value().map_or(1, |(latest, _)| latest + 1);
+        let Some(roster) = self.held.get_mut(&resident) else { return false };
+        self.by_serial.remove(&std::mem::replace(&mut roster.serial, serial));
         self.by_serial.insert(serial, resident);
-        self.held.insert(resident, (serial, pieces));
+        true
     }
 
-    fn take(&mut self, resident: Sender) -> VecDeque<Piece> {
-        let Some((serial, pieces)) = self.held.remove(&resident) else { return VecDeque::new() };
-        self.by_serial.remove(&serial);
-        self.bytes -= cost(&pieces);
-        pieces
+    pub(super) fn forget<D: Disk>(&mut self, store: &mut Store<D>, id: DepositId) {
+        let record = self.take_out(id);
+        self.superseded.extend(record.map(|(key, _)| (store.mark(), key)));
     }
 
-    fn of(&self, resident: Sender) -> Vec<Bytes> {
-        self.held
-            .get(&resident)
-            .iter()
-            .flat_map(|(_, pieces)| pieces)
-            .map(|piece| piece.sealed.clone())
-            .collect()
+    fn note_new(&mut self, id: DepositId, page: Option<u16>) {
+        self.former.remove(&id);
+        match page {
+            Some(number) => _ = self.changed_pages.entry((Sender(id.0), number)).or_default(),
+            None => self.changes.push(id),
+        }
+    }
+
+    /// Returns its record.
+    fn take_out(&mut self, id: DepositId) -> Option<(Key, usize)> {
+        match self.page_of(id).and_then(|page| Some((page, self.record(id)?))) {
+            Some((page, record)) => {
+                self.former.insert(id, (page.1, record));
+                self.changed_pages.entry(page).or_default().push(id);
+            }
+            None => self.changes.push(id),
+        }
+        self.unlist(id)?.record
+    }
+
+    /// It takes a copy, as the bytes may be a slice of a large buffer.
+    fn list(
+        &mut self,
+        id: DepositId,
+        home: Option<NodeId>,
+        sealed: &[u8],
+        record: Option<(Key, usize)>,
+        is_latest: bool,
+    ) {
+        let (roster, page) = (self.held.entry(Sender(id.0)).or_default(), list_page(sealed));
+        let age = match is_latest {
+            true => roster.of_page(page).next_back().map_or(0, |(age, _)| age + 1),
+            false => roster.of_page(page).next().map_or(0, |(age, _)| age - 1),
+        };
+        let disk_bytes = record.map_or(0, |it| it.1) as u64;
+        roster.home = if is_latest { home.or(roster.home) } else { roster.home.or(home) };
+        roster.order.insert((page, age), id);
+        roster.bytes[usize::from(page.is_some())] += cost(sealed);
+        roster.list_disk_bytes += page.map_or(0, |_| disk_bytes);
+        roster.unwritten.extend(page.filter(|_| record.is_none()).map(|number| (number, id)));
+        self.disk_bytes[usize::from(page.is_some())] += disk_bytes;
+        self.bytes += cost(sealed);
+        self.pieces
+            .insert(id, Piece { position: (page, age), sealed: Bytes::copy_from_slice(sealed), record });
+        self.renew(Sender(id.0));
+    }
+
+    fn unlist(&mut self, id: DepositId) -> Option<Piece> {
+        let (piece, roster) = self.pieces.remove(&id).zip(self.held.get_mut(&Sender(id.0)))?;
+        let (page, disk_bytes) = (piece.position.0, piece.record.map_or(0, |it| it.1) as u64);
+        roster.order.remove(&piece.position);
+        roster.bytes[usize::from(page.is_some())] -= cost(&piece.sealed);
+        if let Some(number) = page {
+            roster.list_disk_bytes -= disk_bytes;
+            roster.unwritten.remove(&(number, id));
+        }
+        self.disk_bytes[usize::from(page.is_some())] -= disk_bytes;
+        self.bytes -= cost(&piece.sealed);
+        if roster.order.is_empty() {
+            self.by_serial.remove(&roster.serial);
+            self.held.remove(&Sender(id.0));
+        }
+        Some(piece)
+    }
+
+    pub(super) fn of(&self, resident: Sender) -> Vec<(DepositId, Bytes)> {
+        self.ids_of(resident).map(|id| (id, self.pieces[&id].sealed.clone())).collect()
     }
 }
 
 impl Apps {
     /// They go before any mail, which the app may need them for.
     pub(super) fn hand_back(&mut self, app: AppId) {
-        for sealed in
+        for (_, sealed) in
             self.sessions.resident(app).map(|resident| self.deposits.of(resident)).unwrap_or_default()
         {
             self.tell(app, ToApp::Deposit(sealed));
         }
     }
 
-    /// Each piece goes as a text of the resident's own would, within their share of the air. It goes only once, or
-    /// one who took their identity over again and again could fill the air from afar.
-    pub(super) fn mail_deposits<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for (resident, to, at) in std::mem::take(&mut cx.changes.taken_over) {
-            for piece in self.deposits.take(resident) {
-                let sealed = [&MAILED_DEPOSIT, &piece.sealed[..]].concat().into();
-                self.deposits.forget(cx.custody.store_mut(), piece);
-                let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
-                let course = addressing::address_new(cx, to, Some(at));
-                let mut ledger = self.ledger(cx, resident, to, course.target);
-                let (standing, wait) = ledger.charge(envelope.kind, envelope.sealed.len() as u64);
-                let route = Route { standing, deferral: Deferral::of(wait), ..course.route() };
-                let bundle = Bundle { envelope, route, age: Default::default() };
-                if bundle.envelope.is_within_limits() && cx.take_in(bundle).is_some() {
-                    self.shares.commit(&ledger);
-                    cx.tally.count("deposits_mailed");
-                }
-            }
-        }
+    pub(super) fn deposit<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        sealed: &[u8],
+        replaces: bool,
+    ) {
+        self.make_room_for_deposits(cx);
+        let Some(session) = self.sessions.get_mut(app) else { return };
+        let whose = (session.resident, session.mailbox.home);
+        session.lacks_page |= !self.deposits.add(cx.custody.store_mut(), whose, sealed, replaces);
+    }
+
+    /// Whether a message of this app's may be called saved, as its list is on the way to the disk. An emergency always may.
+    pub(super) fn has_listed<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, kind: Kind) -> bool {
+        let Some(session) = self.sessions.get(app) else { return false };
+        let is_emergency = kind == Kind::Emergency;
+        matches!(kind, Kind::Receipt | Kind::UrgentReceipt)
+            || self.deposits.write_list(cx.custody.store_mut(), session.resident, is_emergency)
+                && !session.lacks_page
+            || is_emergency
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use harbor_bundle::app::list_header;
     use harbor_store::{Config, MemoryDisk};
 
     use super::*;
+
+    const HOME: NodeId = NodeId(0);
+
+    fn pieces(deposits: &Deposits, resident: Sender) -> Vec<Bytes> {
+        deposits.of(resident).into_iter().map(|it| it.1).collect()
+    }
 
     #[test]
     fn neither_one_resident_nor_many_outgrow_the_limits() {
         let config = Config { quota_bytes: 1 << 20, seed: 1 };
         let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
         let (mut deposits, key) = (Deposits::new(1 << 20), |number: u64| Sender(number.to_be_bytes()));
-        (0..100).for_each(|fill| deposits.add(&mut store, key(0), &[fill; 9000], false));
-        assert!((MOST_BYTES_EACH / 2..=MOST_BYTES_EACH).contains(&deposits.bytes));
+        (100..200).for_each(|fill| _ = deposits.add(&mut store, (key(0), HOME), &[fill; 9000], false));
+        assert!((MOST_BYTES_EACH[0] / 2..=MOST_BYTES_EACH[0]).contains(&deposits.bytes));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
-        (1..100_000).for_each(|number| {
+        (1..600_000).for_each(|number| {
             let sealed = vec![0; [0, LARGEST_DEPOSIT_BYTES + 1][number as usize % 2]];
-            deposits.add(&mut store, key(number), &sealed, true)
+            deposits.add(&mut store, (key(number), HOME), &sealed, true);
         });
-        assert!(deposits.held.len() <= MOST_BYTES / PIECE_BYTES && !deposits.held.contains_key(&key(0)));
+        assert!(deposits.bytes <= MOST_BYTES[1] && deposits.surplus() == Some((key(0), Some(HOME))));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
     }
 
     #[test]
-    fn a_single_piece_replaces_its_like_and_outlasts_the_others() {
+    fn a_page_of_a_list_replaces_its_like_and_outlasts_the_others() {
+        let page = |number, body| [&list_header(number)[..], &[body]].concat();
         let config = Config { quota_bytes: 1 << 20, seed: 1 };
         let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
         let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
-        for (sealed, replaces) in
-            [([1, 0], true), ([SINGLE_DEPOSIT, 0], false), ([SINGLE_DEPOSIT, 1], false), ([1, 1], true)]
-        {
-            deposits.add(&mut store, resident, &sealed, replaces);
+        for (sealed, replaces) in [
+            (vec![1, 0], true),
+            (page(0, 0), false),
+            (page(1, 0), false),
+            (page(0, 1), false),
+            (vec![1, 1], true),
+        ] {
+            deposits.add(&mut store, (resident, HOME), &sealed, replaces);
         }
-        assert_eq!(deposits.of(resident), [&[SINGLE_DEPOSIT, 1][..], &[1, 1]]);
+        assert_eq!(pieces(&deposits, resident), [vec![1, 1], page(0, 1), page(1, 0)]);
+    }
+
+    #[test]
+    fn a_page_that_has_shrunk_waits_for_the_next_sync_or_a_few_seconds() {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
+        let mut step = |store: &mut Store<_>, at, bytes: Option<usize>| {
+            let page = bytes.map(|bytes| [&list_header(0)[..], &vec![7; bytes]].concat());
+            page.inspect(|page| _ = deposits.add(store, (resident, HOME), page, false));
+            deposits.drive(Instant::ZERO + at, store);
+            store.stats().live_bytes
+        };
+        let full = step(&mut store, Duration::ZERO, Some(300));
+        assert_eq!(step(&mut store, Duration::ZERO, Some(200)), full);
+        assert_eq!(step(&mut store, SHRUNK_WAIT, None), full - 100);
+        assert_eq!(step(&mut store, SHRUNK_WAIT, Some(100)), full - 100);
+        let other = store.put(b"mail").unwrap();
+        store.remove(other);
+        assert_eq!(step(&mut store, SHRUNK_WAIT, None), full - 200);
+        assert_eq!(step(&mut store, SHRUNK_WAIT, Some(150)), full - 150);
+    }
+
+    #[test]
+    fn the_list_of_a_full_outbox_is_kept_whole_and_a_longer_one_is_not() {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
+        for page in 0..30_000 {
+            deposits.add(&mut store, (resident, HOME), &[&list_header(page)[..], &[0; 1700]].concat(), false);
+            assert!(
+                page != 200_000_u32.div_ceil(16) as u16 || deposits.pieces.len() == usize::from(page) + 1
+            );
+        }
+        assert!(deposits.bytes <= MOST_BYTES_EACH[1]);
     }
 
     #[test]
@@ -281,9 +562,9 @@ mod tests {
         let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
         let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
         assert!(deposits.replay(store.put(SAMPLE).unwrap(), SAMPLE));
-        assert_eq!(deposits.of(resident), [&b"sealed bytes"[..]]);
+        assert_eq!(pieces(&deposits, resident), [&b"sealed bytes"[..]]);
         let mark = store.mark();
-        deposits.add(&mut store, resident, b"sealed bytes", true);
+        deposits.add(&mut store, (resident, HOME), b"sealed bytes", true);
         assert!(store.mark() == mark);
     }
 }

@@ -66,14 +66,20 @@ enum Receipt {
 }
 
 impl Foreseen {
-    pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, since: Instant, foresight: Foresight) {
+    pub fn add<D>(&mut self, cx: &mut Context<D>, sender: Sender, since: Instant, mut foresight: Foresight) {
         if foresight.messages.len() > Foresight::MOST_MESSAGES
             || foresight.receipts.len() > Foresight::MOST_RECEIPTS
         {
             return cx.tally.drop("bad_submission");
         }
         let row = (sender, foresight.to);
-        self.bytes -= self.by_sender.remove(&row).map_or(0, |(last, _)| bytes_of(&last));
+        if let Some((last, attached)) = self.by_sender.remove(&row) {
+            self.bytes -= bytes_of(&last);
+            if attached == cx.custody.clock.uptime(since) && foresight.messages.starts_with(&last.messages) {
+                let room = Foresight::MOST_RECEIPTS - foresight.receipts.len();
+                foresight.receipts.extend(last.receipts.into_iter().take(room));
+            }
+        }
         self.tidy(cx);
         let has_room = self.bytes + bytes_of(&foresight) <= MOST_BYTES
             && self.of(sender, sender).nth(MOST_OF_A_SENDER - 1).is_none();
@@ -81,6 +87,11 @@ impl Foreseen {
             self.bytes += bytes_of(&foresight);
             self.by_sender.insert(row, (foresight, cx.custody.clock.uptime(since)));
         }
+    }
+
+    /// One who has some here can replace those.
+    pub fn has_room_for(&self, sender: Sender) -> bool {
+        self.bytes < MOST_BYTES / 100 * 99 || self.of(sender, sender).next().is_some()
     }
 
     /// Each new one pays for a look at two others in turn, so at most half are for messages that have gone.

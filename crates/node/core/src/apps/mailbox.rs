@@ -7,18 +7,18 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Lane};
+use harbor_bundle::{Call, Lane, Trail};
 use harbor_carrier::Due;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::Apps;
 use super::calls::{dispatcher, owners};
-use super::search::{SEARCH_TIME, is_spare};
+use super::search::SEARCH_TIME;
 use crate::border::follow_sighting;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Place, Role, Second, Stage};
-use crate::whereabouts::{Claimant, Whereabouts, detours};
+use crate::custody::{Course, Entry, Move, Place, Reason, Role, Second, Stage};
+use crate::whereabouts::{Claimant, Whereabouts, detours, standbys};
 
 /// A term is up to the bundle's age, within these limits. So nodes that disagree pass it ever less often.
 const TERMS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4 * 3600)];
@@ -41,8 +41,9 @@ impl Apps {
         let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted) || can_go_again(cx, key, entry);
         let is_staying = claimants.iter().any(|claimant| claimant.at == cx.me);
         if keeper == cx.me && (is_for_keeper || is_staying && claimants.len() == 1) {
-            cx.custody.set_place(key, Place::Mailbox);
+            cx.custody.apply(entry.tag(key), Move::Wait(Place::Mailbox));
             cx.custody.note_wait(key, entry);
+            standbys::end(cx, entry);
             detours::share_with_refuge(cx, key, entry);
             detours::follow_round(cx, key, entry);
             return self.forward(cx, key, entry, &claimants);
@@ -50,7 +51,14 @@ impl Apps {
         // These steps can't repeat: a hint is used once, and nodes on an IP path agree.
         let goes_at_once = match stage {
             Stage::Open => cx.routes.reaches(keeper),
-            Stage::Hinted => !is_staying,
+            // If it must wait, it goes by way of its home, which keeps a standby.
+            Stage::Hinted => {
+                !is_staying
+                    || keeper == entry.to.home
+                        && entry.lane != Lane::Bulk
+                        && !cx.directory.is_attended(entry.to)
+                        && standbys::is_worth_one(cx, key, entry, keeper)
+            }
             Stage::Forwarded | Stage::Copy => false,
         };
         if goes_at_once {
@@ -63,6 +71,21 @@ impl Apps {
             && can_follow(cx, key, entry, at)
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
+        }
+        // Another county has sent it to this one at large.
+        if let [Claimant { at, .. }] = claimants[..]
+            && entry.is_spare()
+            && entry.to.home.is_abroad()
+            && entry.trail.is_imported()
+            && at != cx.me
+            && (cx.routes.reaches(at) || !at.is_abroad() && cx.routes.has_route(cx.now, at))
+            && cx.routes.takes(cx.now, at, entry.needs_disk())
+        {
+            // Nodes that only the air joins may disagree, so it takes that way once.
+            if !cx.routes.reaches(at) {
+                cx.custody.apply(entry.tag(key), Move::Trail(Trail::NONE));
+            }
+            return cx.custody.send_on(key, Course::to(at, Stage::Copy));
         }
         if stage == Stage::Open && entry.to.home.is_abroad() {
             detours::follow_round(cx, key, entry);
@@ -79,13 +102,12 @@ impl Apps {
         if let Some(heard_of) =
             claimants.iter().filter_map(|it| Some(cx.directory.get(it.id)?.heard_of)).max()
             && is_astray(cx, key, entry)
-            && !is_spare(entry)
+            && !entry.is_spare()
         {
             until = until.min(second + (cx.now - heard_of).max(NEWS_SPREADS));
         }
-        cx.custody.set_place(key, Place::Visiting(until));
+        cx.custody.apply(entry.tag(key), Move::Wait(Place::Visiting(until)));
         cx.custody.note_wait(key, entry);
-        cx.custody.review_at(until);
         self.host(cx, key, entry, &claimants);
     }
 
@@ -111,7 +133,7 @@ impl Apps {
         let entry = &renew_term(cx, whereabouts, key, entry);
         let leaves = match entry.place {
             Place::Visiting(until) => {
-                cx.custody.review_at(until);
+                cx.custody.reviews.ask(key, until);
                 until <= cx.custody.clock.second(cx.now)
                     || has_news && is_astray(cx, key, entry)
                     || has_new_routes && {
@@ -125,8 +147,8 @@ impl Apps {
         };
         let claimants =
             if has_news || entry.place == Place::Mailbox { claimants_of(cx, key, entry) } else { Vec::new() };
-        if leaves && is_spare(entry) {
-            cx.custody.discard(key);
+        if leaves && entry.is_spare() {
+            cx.custody.apply_at(key, Move::End(Reason::GaveWay));
         } else if leaves {
             let keeper = keeper(cx, entry);
             cx.custody.send_on(key, Course::to(keeper, Stage::Open));
@@ -150,6 +172,7 @@ impl Apps {
                 continue;
             } else if claimants.len() == 1 {
                 cx.tally.count("redirected");
+                self.unproven.keep(cx, key, entry, &[id]);
                 return cx.custody.redirect(cx.now, key, Course::to(at, Stage::Forwarded));
             } else if cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true).is_some() {
                 cx.custody.offers_mut().serve(key, id, true);
@@ -171,7 +194,7 @@ impl Apps {
             *(if is_keeper || claimant.at == cx.me { &mut owed_here } else { &mut owed_elsewhere }) = true;
         }
         let is_repeated = matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt);
-        let is_placed = round.placed;
+        let (is_placed, served) = (round.placed, (!round.is_proven).then(|| round.served.clone()));
         let is_done = match entry.course.stage {
             _ if owed_here => return,
             // No second copy will come to give them another turn, unless repair sends this one.
@@ -184,11 +207,15 @@ impl Apps {
             Stage::Forwarded => is_placed || is_repeated,
             Stage::Open | Stage::Hinted => is_placed && !owed_elsewhere,
         };
+        if is_done {
+            standbys::tell_home(cx, entry);
+            served.inspect(|served| self.unproven.keep(cx, key, entry, served));
+        }
         if is_done && cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_some() {
             cx.custody.let_go_once_durable(key);
         } else if is_done {
             if !self.set_aside(cx, key, entry) {
-                cx.custody.let_go(cx.now, key, entry);
+                cx.custody.let_go(cx.now, key, entry, Reason::Answered);
             }
         } else if !is_keeper && entry.course.stage == Stage::Hinted {
             let keeper = keeper(cx, entry);
@@ -213,7 +240,9 @@ fn renew_term<D: Disk>(cx: &mut Context<D>, whereabouts: &mut Whereabouts, key: 
         whereabouts.check_with_keeper(cx, visitor.id, entry.to.home);
         place = Place::Visiting(term_end(second, entry, true));
     }
-    cx.custody.set_place(key, place);
+    if place != entry.place {
+        cx.custody.apply(entry.tag(key), Move::Wait(place));
+    }
     Entry { place, ..*entry }
 }
 
@@ -254,14 +283,14 @@ fn is_astray<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
 /// A spare waits for one who has yet to be heard of.
 fn is_elsewhere<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     let claimants = claimants_of(cx, key, entry);
-    (!claimants.is_empty() || !is_spare(entry)) && claimants.iter().all(|claimant| claimant.at != cx.me)
+    (!claimants.is_empty() || !entry.is_spare()) && claimants.iter().all(|claimant| claimant.at != cx.me)
 }
 
 /// Whether the keeper may have sent it here for one who has since moved on, while another of that mailbox has stayed.
 fn has_left_unserved<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     matches!(entry.course.stage, Stage::Forwarded | Stage::Copy)
         && entry.to.home != cx.me
-        && !is_spare(entry)
+        && !entry.is_spare()
         && claimants_of(cx, key, entry).iter().any(|it| {
             it.at != cx.me
                 && cx.directory.get(it.id).is_some_and(|known| known.since.is_some())
@@ -277,7 +306,7 @@ fn keeper<D>(cx: &mut Context<D>, entry: &Entry) -> NodeId {
 fn term_end(now: Second, entry: &Entry, is_staying: bool) -> Second {
     let patience = match entry.course.stage {
         Stage::Forwarded | Stage::Copy if is_staying => PATIENCE[0],
-        Stage::Copy if is_spare(entry) => SEARCH_TIME,
+        Stage::Copy if entry.is_spare() => SEARCH_TIME,
         Stage::Hinted => PATIENCE[1],
         _ => Duration::ZERO,
     };

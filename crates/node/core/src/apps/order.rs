@@ -13,7 +13,7 @@ use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::custody::Sender;
+use crate::custody::{Move, Sender};
 use crate::transit::journey;
 
 /// A storm's first texts have crossed by then.
@@ -109,7 +109,7 @@ impl Order {
         let by_price = since + LATER + if is_tracked { price(cx, envelope, texts) } else { DEAREST };
         let due = by_price.max(before.unwrap_or_default());
         let deferral = Deferral::at_least(entry.deferral.duration().max(due + age - cx.now));
-        cx.custody.index.update(key, |entry| entry.deferral = deferral);
+        cx.custody.apply(entry.tag(key), Move::Defer(deferral));
         if is_tracked {
             self.conversations.insert((sender, entry.to), cx.now + deferral.duration().saturating_sub(age));
         }

@@ -170,7 +170,7 @@ impl Apps {
     ) -> bool {
         self.postponed.next_look.get_or_insert(cx.now + LOOK_FOR_ROOM_EVERY);
         self.postponed.apps.entry(app).or_default().add(need);
-        self.preview(cx, &bundle);
+        self.preview(cx, id, &bundle);
         let journey =
             Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes: need.bytes as u32 };
         // No receipt is sent again on a timer. One that is lost is made again when its message is repaired.
@@ -220,7 +220,10 @@ impl Apps {
         for (app, mut unsaved) in std::mem::take(&mut self.postponed.apps) {
             unsaved.free_abandoned_places(cx.now);
             let mut is_recalled = std::mem::take(&mut unsaved.has_new_place) && unsaved.has_more
-                || unsaved.needs.iter().any(|need| need.has_room(cx));
+                || unsaved
+                    .needs
+                    .iter()
+                    .any(|need| need.has_room(cx) && (need.claim.is_emergency() || self.deposits.has_room()));
             let has_one_here = unsaved.has_one_here(cx);
             for pass in unsaved.passes.values_mut().filter(|pass| pass.called.is_none()) {
                 pass.called = pass.way(cx, has_one_here).map(|_| cx.now);
@@ -228,6 +231,7 @@ impl Apps {
             }
             if is_recalled {
                 (unsaved.needs, unsaved.has_more) = (Vec::new(), false);
+                self.sessions.get_mut(app).into_iter().for_each(|session| session.lacks_page = false);
                 self.tell(app, ToApp::Resubmit);
             }
             if !unsaved.needs.is_empty() || !unsaved.passes.is_empty() {

@@ -5,20 +5,23 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Instant, Kind, Mailbox, Standing};
+use harbor_bundle::{Instant, Kind, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Role, Stage};
-use crate::whereabouts::detours::send_spare;
+use crate::custody::{Entry, Fingerprint};
+use crate::whereabouts::spares::Original;
 
 /// How long a spare waits. By then any note has come, or has been refreshed.
 pub const SEARCH_TIME: Duration = Duration::from_secs(4 * 3600);
 
 /// A town flees to a few shelters, and each more costs a journey by radio.
 const MOST_SHELTERS: usize = 6;
+/// But a keeper that still has no word of her tries as many more crowded ones at these gaps, so many times.
+const WIDEN_AFTER: Duration = Duration::from_secs(9);
+const MOST_WIDENINGS: u32 = 3;
 
 /// Ten times the emergencies of a whole evacuation. Any more wait for their notes.
 const MOST_SEARCHES: usize = 2048;
@@ -41,17 +44,17 @@ impl Searches {
     /// Call it whenever a bundle that is bound for this node is dealt with, since this node may have heard of more shelters.
     pub fn widen<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, is_keeper: bool) {
         let is_young = entry.age(cx.custody.clock.second(cx.now)) < SEARCH_TIME;
-        if !entry.lane.is_urgent() || is_spare(entry) || !is_young {
+        if !entry.lane.is_urgent() || entry.is_spare() || !is_young {
             return;
         }
         let shelters = shelters_for(cx, entry, is_keeper);
         if shelters.is_empty() {
             return;
         }
-        let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
+        let Some(original) = Original::of(cx, key, entry) else { return };
+        let bundle = &original.bundle;
         self.made.retain(|_, (_, until)| cx.now < *until);
-        // A call moves on to another desk by itself.
-        let is_sought = bundle.envelope.kind == Kind::Emergency && Call::of(&bundle.envelope).is_none();
+        let is_sought = bundle.envelope.kind == Kind::Emergency && !original.is_call();
         if !is_sought || self.made.len() >= MOST_SEARCHES {
             return;
         }
@@ -59,13 +62,19 @@ impl Searches {
         let (mut searched, until) = self.made.remove(&name).unwrap_or((Vec::new(), cx.now + SEARCH_TIME));
         let bytes = bundle.envelope.sealed.len() as u32 + OVERHEAD_BYTES;
         let burst_bytes = if entry.deferral.duration() > bundle.age { BURST_BYTES / 2 } else { BURST_BYTES };
+        let is_unheard = is_keeper && cx.directory.claimants(entry.to).next().is_none();
+        let widenings =
+            ((cx.now + SEARCH_TIME - until).div_duration_f64(WIDEN_AFTER) as u32).min(MOST_WIDENINGS);
         for shelter in shelters {
+            let is_likely =
+                is_unheard && cx.directory.crowds.of(cx.now, entry.to.home).any(|it| it == shelter);
+            let most = MOST_SHELTERS * if is_likely { 1 + widenings as usize } else { 1 };
             let paid = (!cx.routes.reaches(shelter)).then(|| self.paid.max(cx.now) + EACH_BYTE * bytes);
-            if searched.len() < MOST_SHELTERS
+            if searched.len() < most
                 && !searched.contains(&shelter)
                 && paid.is_none_or(|paid| paid - cx.now <= EACH_BYTE * burst_bytes)
                 && cx.routes.has_route(cx.now, shelter)
-                && send_spare(cx, &bundle, shelter)
+                && original.send_to(cx, shelter)
             {
                 cx.tally.count("searched");
                 searched.push(shelter);
@@ -96,9 +105,4 @@ fn shelters_for<D>(cx: &mut Context<D>, entry: &Entry, is_keeper: bool) -> Vec<N
     shelters.retain(|shelter| is_lost || crowded.contains(shelter));
     shelters.sort_by_key(|shelter| !crowded.contains(shelter));
     shelters
-}
-
-/// No first copy ever travels as a repair, so this one is not all that is left of its message.
-pub fn is_spare(entry: &Entry) -> bool {
-    (entry.role, entry.course.stage, entry.standing()) == (Role::Transit, Stage::Copy, Standing::Repair)
 }

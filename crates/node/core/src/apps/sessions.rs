@@ -48,6 +48,8 @@ pub struct Session {
     pub came_from: Option<NodeId>,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
+    /// A page of its list has found no room, so its texts are put off until it is asked to submit all again.
+    pub lacks_page: bool,
     pub leaves: Leaves,
     pub window: Window,
 }
@@ -61,12 +63,25 @@ impl Sessions {
         self.attached.get(&app).map(|session| session.resident)
     }
 
+    pub(super) fn get(&self, app: AppId) -> Option<&Session> {
+        self.attached.get(&app)
+    }
+
     pub(super) fn get_mut(&mut self, app: AppId) -> Option<&mut Session> {
         self.attached.get_mut(&app)
     }
 }
 
 impl Apps {
+    pub fn resident(&self, app: AppId) -> Option<Sender> {
+        self.sessions.resident(app)
+    }
+
+    /// A number that no other attachment has had since the start.
+    pub fn attachment(&self, app: AppId) -> Option<u64> {
+        self.sessions.attached.get(&app).map(|session| session.challenge)
+    }
+
     pub(super) fn challenge<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId) {
         self.detach(cx.directory, app);
         if self.sessions.challenged.len() >= MAX_CHALLENGES
@@ -121,10 +136,14 @@ impl Apps {
                 .then(|| attach.previous.unwrap_or(attach.home))
                 .filter(|node| !node.is_abroad()),
             resubmitted: FxHashSet::default(),
+            lacks_page: false,
             leaves: Leaves::default(),
             window: Window::default(),
         };
         self.sessions.attached.insert(app, session);
+        if cx.custody.holds_any_of(resident) {
+            self.tell(app, ToApp::Holding { takes_foresights: self.foreseen.has_room_for(resident) });
+        }
         self.tell(app, ToApp::Attached);
         if let Some(pass) = whereabouts.passes.of(cx, resident, attach.home) {
             self.tell(app, ToApp::Pass(pass));
@@ -164,6 +183,8 @@ impl Apps {
                 directory.set_app(self.driven_at, session.resident, None);
             }
             self.requests.forget(app);
+            self.standing_leaves.forget(app);
+            self.safe.handle_app_gone(app);
             self.postponed.forget(app);
             self.deliveries.release(&session.window);
         }

@@ -12,7 +12,7 @@ use harbor_routing::{Exit, Journey};
 use harbor_store::{Disk, Key};
 
 use crate::context::Context;
-use crate::custody::{Entry, Role, Stage};
+use crate::custody::{Entry, Move, Role, Stage};
 use crate::transit::journey;
 
 /// An app that is attached makes its receipt within this.
@@ -67,7 +67,7 @@ impl Doubts {
             _ => return None,
         };
         let Trail { crossings, brought_by, .. } = entry.trail;
-        cx.custody.set_trail(key, Trail { crossings, brought_by, ..exit.trail });
+        cx.custody.apply(entry.tag(key), Move::Trail(Trail { crossings, brought_by, ..exit.trail }));
         cx.custody.requeue(key);
         Some(())
     }

@@ -4,15 +4,18 @@
 //! and their signed notes, and nothing else. It holds each neighbour to its `shares` of the air, and its `surplus` to what
 //! is left over. `ways` keeps a bundle's trail, and finds it a new course when no way is left. Mail that waits for
 //! `windows` also tries the ways that are open. Repairs `bypass` the counties that may have dropped them, and rolls' `repeats` are thinned.
-//! Senders are told of `impasses`, and their spares make further `rounds`, which `sightings` guide.
+//! Senders are told of `impasses`, and their spares make further `rounds`, which `sightings` guide. Asking every county is the `last_resort`.
+//! Both take their places in `turns`.
 
 mod bypass;
 mod impasses;
+mod last_resort;
 mod repeats;
 mod rounds;
 mod shares;
 mod sightings;
 mod surplus;
+mod turns;
 mod ways;
 mod windows;
 
@@ -28,6 +31,7 @@ use crate::custody::{Custody, Place};
 use crate::whereabouts;
 pub use bypass::{Doubts, bypass, way_round_by_lot};
 pub use impasses::{Impasse, Impasses, outlook_past_borders, review_impasses};
+pub use last_resort::LastResort;
 pub use repeats::Repeats;
 pub use rounds::Rounds;
 pub use shares::{NOTE_BYTE, Shares};

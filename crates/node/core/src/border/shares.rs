@@ -15,6 +15,7 @@ use harbor_routing::Journey;
 use super::Border;
 use super::repeats::is_refresh;
 use crate::context::Context;
+use crate::whereabouts::alerts::ALERT_NOTE_V1;
 
 /// A neighbour's part of a port is one in this many. Its links divide that, as each could bring any amount.
 const PARTS: u32 = 2;
@@ -38,8 +39,8 @@ const MOST_NOTE_LEAD: Duration = Duration::from_secs(4500);
 #[derive(Default)]
 pub struct Shares {
     clocks: BTreeMap<(CountyCode, Lane), Instant>,
-    /// For its news, and for its refreshes.
-    notes: BTreeMap<(CountyCode, bool), Instant>,
+    /// For its news, for its refreshes, and for its letters about alerts.
+    notes: BTreeMap<(CountyCode, [bool; 2]), Instant>,
 }
 
 /// What a clock will read, if the bundle is taken.
@@ -51,7 +52,8 @@ impl Shares {
     pub fn turn_away<D>(&mut self, cx: &mut Context<D>, border: Border, bundle: &Bundle) -> Option<Verdict> {
         (bundle.envelope.kind == Kind::Note).then_some(())?;
         let (now, is_refresh) = (cx.now, is_refresh(bundle));
-        let clock = self.notes.entry((border.theirs, is_refresh)).or_insert(now);
+        let is_about_alerts = bundle.envelope.sealed.first() == Some(&ALERT_NOTE_V1);
+        let clock = self.notes.entry((border.theirs, [is_refresh, is_about_alerts])).or_insert(now);
         let (lead_s, half_s) = ((*clock - now).as_secs(), MOST_NOTE_LEAD.as_secs() / 2);
         if is_refresh && lead_s > half_s && lead_s - half_s > cx.ties.draw() % half_s {
             return Some(Verdict::Kept);

@@ -13,7 +13,8 @@ use harbor_store::{Disk, Key};
 use super::ways::is_dead_end;
 use crate::context::Context;
 use crate::custody::{Entry, Role, Sender};
-use crate::whereabouts::{abroad, detours};
+use crate::whereabouts::abroad;
+use crate::whereabouts::spares::Original;
 
 /// Rolls are repeated, so one that is pushed out comes again.
 const MOST_SIGHTINGS: usize = 1 << 14;
@@ -56,7 +57,7 @@ pub fn follow_sighting<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) ->
     (entry.role != Role::Note && is_dead_end(cx, entry)).then_some(())?;
     let (_, place) = *cx.directory.sightings.0.get(&entry.to)?;
     (place != cx.me && cx.routes.has_route(cx.now, place)).then_some(())?;
-    let mut bundle = cx.custody.peek(cx.now, key)?;
-    bundle.route.trail = Trail { nearest: None, ..entry.trail };
-    cx.take_in(detours::spare(&bundle, place)).map(|_| cx.tally.count("sent_round"))
+    let mut original = Original::of(cx, key, entry)?;
+    original.bundle.route.trail = Trail { nearest: None, ..entry.trail };
+    cx.take_in(original.spare_for(place)).map(|_| cx.tally.count("sent_round"))
 }

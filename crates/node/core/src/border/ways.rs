@@ -4,29 +4,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Bundle, Instant, Route, Trail};
+use harbor_bundle::{Instant, Trail};
 use harbor_region::NodeId;
-use harbor_routing::Journey;
+use harbor_routing::{Exit, Journey};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use super::impasses::tell_of_impasse;
 use super::windows::Windows;
 use crate::context::Context;
-use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Sender, Stage, is_file};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Flag, Move, Place, Sender, Stage, is_file};
 use crate::transit::journey;
-use crate::whereabouts::{crosses_borders, detours};
+use crate::whereabouts::detours;
+use crate::whereabouts::spares::Original;
 
 /// Counties whose sketches disagree could pass a bundle round. It stops after so many borders, and two for each county.
 const SPARE_CROSSINGS: usize = 16;
-/// A bundle with no way left rests for half its age, within these limits, and then sets out again.
-const RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(1800)];
-const LONGEST_URGENT_REST: Duration = Duration::from_secs(120);
+/// A bundle with no way left sets out again each time that its age doubles, and later at these gaps. A duplicate has the same
+/// age, and so puts nothing off.
+const LONGEST_TURN: Duration = Duration::from_secs(1800);
+const LONGEST_URGENT_TURN: Duration = Duration::from_secs(120);
+const SHORTEST_REST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Ways {
-    /// The bundles with no way left, and the ends of their rests.
-    lost: FxHashMap<(Key, Fingerprint), Instant>,
+    /// The bundles that have had no way left to a target, and when each one's next turn comes.
+    lost: FxHashMap<(Fingerprint, NodeId), Instant>,
     /// Those that are queued for another guest than the usual one.
     pinned: BTreeMap<(Key, u32), NodeId>,
     doubted_fiber: bool,
@@ -49,15 +52,12 @@ impl Ways {
                 return Ok(journey);
             };
             tell_of_impasse(cx, journey.target);
-            cx.custody.set_trail(key, trail);
+            cx.custody.apply(entry.tag(key), Move::Trail(trail));
             return Ok(Journey { target: guest, ..journey });
         };
-        let most_crossings = SPARE_CROSSINGS + 2 * cx.routes.graph().plan().region.counties().len();
-        let may_cross = entry.trail.crossings < most_crossings.try_into().unwrap_or(u8::MAX);
-        if let Some(exit) = cx.routes.exit(cx.now, journey, entry.trail).filter(|_| may_cross) {
-            self.lost.remove(&(key, entry.fingerprint));
+        if let Some(exit) = exit_left(cx, entry, journey) {
             let exit = self.windows.steer(cx, key, entry, exit);
-            cx.custody.set_trail(key, exit.trail);
+            cx.custody.apply(entry.tag(key), Move::Trail(exit.trail));
             // The router's queues know no trails, and may move a bundle to any exit that becomes the usual one.
             if exit.guest == usual.guest {
                 self.pinned.remove(&(key, entry.fingerprint.0));
@@ -66,58 +66,30 @@ impl Ways {
             self.pinned.insert((key, entry.fingerprint.0), exit.guest);
             return Ok(Journey { target: exit.guest, ..journey });
         }
-        let longest = if entry.marks.is_emergency() { LONGEST_URGENT_REST } else { RESTS[1] };
-        let rest = (entry.age(cx.custody.clock.second(cx.now)) / 2).clamp(RESTS[0], longest);
-        let until = *self.lost.entry((key, entry.fingerprint)).or_insert(cx.now + rest);
-        Err((until - cx.now).max(RESTS[0]))
+        let until = *self.lost.entry((entry.fingerprint, journey.target)).or_insert(next_turn(cx, entry));
+        Err((until - cx.now).max(SHORTEST_REST))
     }
 
-    /// The course of a bundle that is about to be routed. One that has rested tries its home's county and each that
-    /// has heirs of it, in turn.
-    pub fn address<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        key: Key,
-        entry: &mut Entry,
-        course: Course,
-    ) -> Course {
-        let Some(code) = cx.routes.graph().plan().region.code().filter(|_| course.target.is_abroad()) else {
-            return course;
-        };
-        if course.target.county() == Some(code) && cx.routes.has_route(cx.now, course.target.seen_from(code))
-        {
-            return Course { target: course.target.seen_from(code), ..course };
+    /// Whether a bundle has no way left, and its turn has come. It then forgets its trail.
+    pub fn sets_out_again<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &mut Entry) -> bool {
+        let name = (entry.fingerprint, entry.course.target);
+        let is_due =
+            self.lost.get(&name).is_some_and(|&until| until <= cx.now) && self.is_lost(cx, key, entry);
+        if is_due {
+            self.lost.remove(&name);
+            cx.tally.count("set_out_again");
+            entry.trail = entry.trail.afresh();
+            cx.custody.apply(entry.tag(key), Move::Trail(entry.trail));
         }
-        if let Some(home) = senders_home(cx, key, entry, course) {
-            return Course::to(home, Stage::Hinted);
-        }
-        if self.lost.get(&(key, entry.fingerprint)).is_none_or(|&until| cx.now < until) {
-            return course;
-        }
-        self.lost.remove(&(key, entry.fingerprint));
-        cx.tally.count("set_out_again");
-        entry.trail = entry.trail.afresh();
-        cx.custody.set_trail(key, entry.trail);
-        let home = entry.to.home;
-        // Such a note is only for the node that it is bound for.
-        if entry.role == Role::Note && entry.to.hint != 0 {
-            return course;
-        }
-        let heirs = cx.routes.graph().plan().region.heirs_abroad(home);
-        let tried = heirs.iter().rposition(|heir| heir.county() == course.target.county());
-        let next = tried.filter(|_| heirs.contains(&course.target)).map(|last| last + 1).or((course
-            .target
-            .county()
-            == home.county())
-        .then_some(0));
-        let mut untried = heirs.into_iter().skip(next.unwrap_or(usize::MAX));
-        let heir = untried.find(|&heir| cx.routes.takes(cx.now, heir, entry.needs_disk()));
-        Course::to(heir.unwrap_or(home), Stage::Open)
+        is_due
     }
 
     /// Whether a bundle rests because its trail rules out every way.
-    pub fn is_lost(&self, key: Key, entry: &Entry) -> bool {
-        self.lost.contains_key(&(key, entry.fingerprint))
+    pub fn is_lost<D: Disk>(&self, cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+        self.lost.contains_key(&(entry.fingerprint, entry.course.target)) && {
+            let journey = journey(cx, key, entry);
+            exit_left(cx, entry, journey).is_none()
+        }
     }
 
     /// After a change of routes. When the fiber is back, the mail that waits here counts on it again.
@@ -139,7 +111,7 @@ impl Ways {
         }
         let overland = cx.custody.index.with_passports().filter(|(_, entry)| entry.trail.is_overland);
         for (key, entry) in Vec::from_iter(overland) {
-            cx.custody.set_trail(key, entry.trail.afresh());
+            cx.custody.apply(entry.tag(key), Move::Trail(entry.trail.afresh()));
             if entry.course.target.is_abroad() && matches!(entry.place, Place::Leaving(_)) {
                 cx.custody.requeue(key);
             }
@@ -150,7 +122,7 @@ impl Ways {
         let is_leaving = |it: Entry| matches!(it.place, Place::Leaving(_));
         self.pinned.retain(|&(key, _), _| custody.index.get(key).is_some_and(is_leaving));
         self.windows.shrink(custody);
-        self.lost.retain(|_, until| now < *until + RESTS[1]);
+        self.lost.retain(|_, until| now < *until + LONGEST_TURN);
         self.lost.shrink_to(2 * self.lost.len());
     }
 }
@@ -163,10 +135,17 @@ pub fn by_way_of_home<D>(cx: &mut Context<D>, sender: Sender, target: NodeId) ->
         .then_some(home)
 }
 
-fn senders_home<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, course: Course) -> Option<NodeId> {
-    (entry.is_own() && cx.routes.is_beyond_treaties(course.target)).then_some(())?;
-    let sender = cx.custody.read(key).ok()?.sender?;
-    by_way_of_home(cx, sender, entry.to.home)
+fn exit_left<D>(cx: &mut Context<D>, entry: &Entry, journey: Journey) -> Option<Exit> {
+    let most_crossings = SPARE_CROSSINGS + 2 * cx.routes.graph().plan().region.counties().len();
+    let may_cross = entry.trail.crossings < most_crossings.try_into().unwrap_or(u8::MAX);
+    cx.routes.exit(cx.now, journey, entry.trail).filter(|_| may_cross)
+}
+
+fn next_turn<D>(cx: &Context<D>, entry: &Entry) -> Instant {
+    let longest = if entry.marks.is_emergency() { LONGEST_URGENT_TURN } else { LONGEST_TURN };
+    let age_s = entry.age(cx.custody.clock.second(cx.now)).as_secs();
+    let turn_s = (1 << age_s.max(1).ilog2()).min(longest.as_secs());
+    cx.now + Duration::from_secs(turn_s - age_s % turn_s)
 }
 
 /// For a bundle that goes to an heir, as this target has no route.
@@ -174,7 +153,7 @@ pub fn turn_to_heir<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry, t
     if target.is_abroad() {
         // They were dead ends for another target. The count of borders runs on, as two counties may disagree.
         (entry.trail.dead_ends, entry.trail.nearest) = Default::default();
-        cx.custody.set_trail(key, entry.trail);
+        cx.custody.apply(entry.tag(key), Move::Trail(entry.trail));
     } else {
         send_round(cx, key, entry, target);
     }
@@ -198,8 +177,8 @@ pub fn try_other_parts<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry
         .extend(nearest.filter(|_| doors.is_empty() && !is_file(cx.custody.sealed_bytes(key, entry).into())));
     for door in doors {
         if send_spare_abroad(cx, key, entry, Course::to(door, Stage::Open)).is_some() {
-            entry.marks = entry.marks.with_detoured(true);
-            cx.custody.index.update(key, |held| held.marks = held.marks.with_detoured(true));
+            entry.marks = entry.marks.with(Flag::Detoured, true);
+            cx.custody.apply(entry.tag(key), Move::Mark(Flag::Detoured, true));
         }
     }
 }
@@ -208,7 +187,7 @@ pub fn try_other_parts<D: Disk>(cx: &mut Context<D>, key: Key, entry: &mut Entry
 pub(super) fn send_round_again<D: Disk>(cx: &mut Context<D>, key: Key, entry: Entry) {
     let home = entry.to.home;
     if !cx.routes.has_route(cx.now, home) {
-        let (course, marks) = (Course::to(home, Stage::Open), entry.marks.with_detoured(false));
+        let (course, marks) = (Course::to(home, Stage::Open), entry.marks.with(Flag::Detoured, false));
         let entry = &mut Entry { course, marks, trail: Trail::NONE, ..entry };
         try_other_parts(cx, key, entry, home);
         send_round(cx, key, entry, home);
@@ -247,9 +226,6 @@ pub fn send_spare_abroad<D: Disk>(
     key: Key,
     entry: &Entry,
     course: Course,
-) -> Option<Key> {
-    let bundle = cx.custody.peek(cx.now, key)?;
-    let may_cross = entry.role != Role::Note || crosses_borders(&bundle.envelope.sealed);
-    let route = Route { trail: entry.trail.afresh(), ..course.onto(bundle.route) };
-    may_cross.then(|| cx.take_in(Bundle { route, ..bundle }))?.inspect(|_| cx.tally.count("sent_round"))
+) -> Option<()> {
+    Original::of(cx, key, entry)?.send_round(cx, course)
 }

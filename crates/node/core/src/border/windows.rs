@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::send_spare_abroad;
 use crate::context::Context;
-use crate::custody::{Course, Custody, Entry, Fingerprint, Place, Role, Stage, is_file};
+use crate::custody::{Course, Custody, Entry, Fingerprint, Move, Place, Reason, Role, Stage, is_file};
 use crate::transit::journey;
 
 /// A shorter wait is worth no copy. Nor is one under this part of a bundle's age, so copies that come back die out.
@@ -59,7 +59,7 @@ impl Windows {
         if guest.is_some_and(|guest| guest.name.county() == entry.course.target.county()) {
             return false;
         }
-        cx.custody.set_trail(key, trail);
+        cx.custody.apply(entry.tag(key), Move::Trail(trail));
         cx.custody.requeue(key);
         true
     }
@@ -89,7 +89,8 @@ impl Windows {
         });
         let (_, key, entry) = gone.into_iter().min_by_key(|&(at, key, _)| (at, key))?;
         let journey = journey(cx, key, &entry);
-        way_round(cx, journey, entry.trail).map(|_| cx.custody.discard(key))
+        way_round(cx, journey, entry.trail)?;
+        cx.custody.apply(entry.tag(key), Move::End(Reason::WentRound)).then_some(())
     }
 
     /// After a change of routes, which may have moved mail to a window's queue.
@@ -141,7 +142,7 @@ fn way_round<D>(cx: &mut Context<D>, journey: Journey, trail: Trail) -> Option<E
 }
 
 /// Shelters tell the refuge of their visitors. It sends the spare on to its owner, or else back to wait with the bundle.
-fn try_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Key> {
+fn try_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
     let home = entry.to.home;
     (entry.role != Role::Note && entry.course.target.county() == home.county()).then_some(())?;
     let gateways = cx.routes.graph().plan().region.refuge_of(home);

@@ -119,8 +119,8 @@ impl<D: Disk> Custody<D> {
 
     pub(super) fn recount(&mut self) {
         let size = |key| self.index.get(key).and(self.store.record_len(key)).unwrap_or(0);
-        self.aside.recount(size);
         self.inherited.recount(size);
+        self.aside.forget_counts();
         self.accounts.by_sender.values_mut().for_each(|account| (account.records, account.bytes) = (0, 0));
         self.destinations.forget_counts();
         for key in (0..self.index.end() as u32).map(Key) {
@@ -129,9 +129,7 @@ impl<D: Disk> Custody<D> {
                 let account = self.accounts.by_sender.entry(sender).or_default();
                 (account.records, account.bytes) = (account.records + 1, account.bytes + bytes as u64);
             }
-            if !self.aside.has(key) {
-                self.destinations.add(&entry, bytes);
-            }
+            self.count(key, &entry, bytes);
         }
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use harbor_bundle::{BundleId, Instant};
 use harbor_carrier::{Arrival, Ticket};
 use harbor_routing::CarrierId;
-use harbor_store::Disk;
+use harbor_store::{Disk, Key, Mark};
 
-use super::{Claim, Custody};
-use crate::apps::AppId;
+use super::{Claim, Custody, Reason};
+use crate::app_id::AppId;
 
 /// Bounds the memory of what waits for a slow disk. It is over half a second of a relay's work.
 const MAX_ACKS: usize = 1 << 17;
@@ -38,32 +38,73 @@ impl<D: Disk> Custody<D> {
 
     /// Acknowledges a bundle once all that has been stored so far is durable.
     pub fn acknowledge(&mut self, ack: Ack) {
+        self.acknowledge_as(ack, true);
+    }
+
+    /// Nobody watches for the answer to a plain receipt, so that shares a sync with other mail.
+    pub fn acknowledge_as(&mut self, ack: Ack, is_hurried: bool) {
+        if is_hurried {
+            self.store.hurry();
+        }
         self.acks.push_back((self.store.mark(), ack));
     }
 
-    pub fn poll_ack(&mut self) -> Option<Ack> {
-        let durable = self.store.durable();
-        self.acks.pop_front_if(|(mark, _)| *mark <= durable).map(|(_, ack)| ack)
+    /// The same for a neighbour's bundle, and the record that stands for it.
+    pub fn acknowledge_arrival(
+        &mut self,
+        (carrier, arrival): (CarrierId, Arrival),
+        key: Key,
+        is_hurried: bool,
+    ) {
+        if self.store.durable() < self.store.mark() {
+            self.unanswered.note_arrival(key, self.store.mark(), (carrier, arrival));
+        }
+        self.acknowledge_as(Ack::ToNode(carrier, arrival), is_hurried);
+    }
+
+    /// It ends the handovers to other records itself.
+    pub fn poll_ack(&mut self, now: Instant) -> Option<Ack> {
+        loop {
+            let durable = self.store.durable();
+            let (mark, ack) = self.acks.pop_front_if(|(mark, _)| *mark <= durable)?;
+            let Ack::Superseded(ticket) = ack else { return Some(ack) };
+            if let Some((key, entry)) = self.redeem(ticket) {
+                self.let_go(now, key, &entry, Reason::Superseded(mark));
+            }
+        }
+    }
+
+    pub fn has_answers(&self) -> bool {
+        self.acks.front().is_some_and(|(mark, _)| *mark <= self.store.durable())
     }
 
     pub fn retain_acks(&mut self, keeps: impl Fn(&Ack) -> bool) {
         self.acks.retain(|(_, ack)| keeps(ack));
+        // A new carrier numbers its arrivals afresh.
+        self.unanswered = Default::default();
     }
 
     /// While the disk fails, offers each neighbour's bundle that waits for it to `pass`, which says whether its carrier
     /// has done with it. Of the rest only the latest are worth an answer, and they must not crowd out emergencies.
+    /// One that has gone on already is answered without the disk.
     pub fn pass_acks(&mut self, now: Instant, mut pass: impl FnMut(CarrierId, Arrival) -> bool) {
         self.failing_since = self.store.stats().failing.then(|| self.failing_since.unwrap_or(now));
         if self.failing_since.is_none_or(|since| now - since < GLITCH) {
             return;
         }
+        let mut gone_on = Vec::new();
         let mut surplus = self.acks.len().saturating_sub(MAX_ACKS_WHILE_FAILING);
         self.acks.retain(|(_, ack)| {
             let &Ack::ToNode(carrier, arrival) = ack else { return true };
+            if self.unanswered.take_gone_on((carrier, arrival)) {
+                gone_on.push(Ack::ToNode(carrier, arrival));
+                return false;
+            }
             let is_surplus = surplus > 0;
             surplus -= usize::from(is_surplus);
             !pass(carrier, arrival) && !is_surplus
         });
+        gone_on.into_iter().rev().for_each(|ack| self.acks.push_front((Mark::default(), ack)));
     }
 
     /// True if the driver must start a sync.
@@ -80,11 +121,12 @@ impl<D: Disk> Custody<D> {
 
     pub fn handle_synced(&mut self, now: Instant, ok: bool) {
         self.store.handle_sync(store_ms(now), ok);
+        self.unanswered.note_durable(self.store.durable());
     }
 
     pub fn commit_deadline(&self) -> Option<Instant> {
         let write = self.store.deadline_ms().map(|ms| Instant::from_micros(ms.saturating_mul(1000)));
-        write.into_iter().chain(self.next_reading()).min()
+        [write, self.has_answers().then_some(Instant::ZERO), self.next_reading()].into_iter().flatten().min()
     }
 
     /// A store with no bundles has nothing to age.

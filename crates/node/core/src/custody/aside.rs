@@ -1,13 +1,11 @@
 //! Bundles that have been taken, and are kept only in case. They give way to all else, so they count against nobody.
 
-use harbor_store::{Disk, Key};
-use rustc_hash::FxHashMap;
+use harbor_store::Disk;
 
-use super::{Custody, Role};
+use super::Custody;
 
 #[derive(Default)]
 pub struct Aside {
-    sizes: FxHashMap<Key, u32>,
     /// With the spare copies that are held for other nodes.
     pub bytes: u64,
     copy_bytes: u64,
@@ -23,50 +21,17 @@ pub struct Aside {
 }
 
 impl Aside {
-    pub fn has(&self, key: Key) -> bool {
-        self.sizes.contains_key(&key)
-    }
-
-    pub fn recount(&mut self, size: impl Fn(Key) -> usize) {
-        self.sizes.iter_mut().for_each(|(&key, bytes)| *bytes = size(key) as u32);
-        self.bytes = self.spare_copy_bytes + self.sizes.values().copied().map(u64::from).sum::<u64>();
+    pub fn forget_counts(&mut self) {
+        self.bytes = self.spare_copy_bytes + self.exchanged_bytes;
     }
 
     /// Of second copies, and of any that may be the last.
     pub fn last_copy_bytes(&self) -> u64 {
         self.copy_bytes - self.spare_copy_bytes - self.exchanged_bytes
     }
-
-    pub fn shrink(&mut self) {
-        self.sizes.shrink_to(2 * self.sizes.len());
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.sizes.capacity() * size_of::<(Key, u32)>()
-    }
 }
 
 impl<D: Disk> Custody<D> {
-    /// For a bundle that is now kept. A resident's own goes on counting.
-    pub(super) fn stop_counting(&mut self, key: Key) {
-        let Some(entry) = self.index.get(key).filter(|entry| entry.role == Role::Transit) else { return };
-        let bytes = self.store.record_len(key).unwrap_or(0);
-        if self.aside.sizes.insert(key, bytes as u32).is_none() {
-            self.aside.bytes += bytes as u64;
-            self.inherited.forget(key);
-            self.destinations.subtract(&entry, bytes);
-        }
-    }
-
-    /// Call it before any change to a bundle that may be aside.
-    pub(super) fn count_again(&mut self, key: Key) {
-        if let Some((bytes, entry)) = self.aside.sizes.remove(&key).zip(self.index.get(key)) {
-            self.aside.bytes -= u64::from(bytes);
-            self.aside.is_in_the_way &= self.aside.bytes > 0;
-            self.destinations.add(&entry, bytes as usize);
-        }
-    }
-
     pub fn copy_bytes(&self) -> u64 {
         self.aside.copy_bytes
     }
@@ -100,6 +65,16 @@ impl<D: Disk> Custody<D> {
     /// Whether second copies have kept mail out since this was last asked.
     pub fn take_want_of_room(&mut self) -> bool {
         std::mem::take(&mut self.aside.are_seconds_in_the_way)
+    }
+
+    /// Whether the disk works, and nothing has lately been short of room on it.
+    pub fn is_untroubled(&self) -> bool {
+        !(self.store.stats().failing || self.needs_room_of_aside() || self.aside.are_seconds_in_the_way)
+            && self.quota_bytes == self.planned_quota_bytes
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.store.is_out_of_room()
     }
 
     /// Whether all that is aside must go, however empty the store is.

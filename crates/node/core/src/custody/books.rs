@@ -1,14 +1,18 @@
-//! What the fault simulator needs to check a node's accounts against a recount.
+//! What the fault simulator needs to check a node's accounts against a recount, and its invariants by a walk of the store.
 
 use harbor_bundle::{Class, Standing};
+use harbor_carrier::Ticket;
 use harbor_store::{Disk, Key};
+use rustc_hash::FxHashSet;
 
-use super::{Claim, Custody, Place, Sender};
+use super::{Ack, Claim, Custody, Place, Role, Sender};
 
 #[derive(Debug, Default)]
 pub struct Books {
     /// An account that differs from its recount.
     pub miscount: Option<&'static str>,
+    /// Another invariant that doesn't hold.
+    pub breach: Option<&'static str>,
     /// Since the books were last read.
     pub refusals: Vec<QuotaRefusal>,
 }
@@ -28,8 +32,9 @@ pub struct QuotaRefusal {
 }
 
 impl<D: Disk> Custody<D> {
-    /// It walks every record. Refusals are noted only once this has been called.
-    pub fn read_books(&mut self) -> Books {
+    /// It walks every record. Refusals are noted only once this has been called. `tickets` are all that the node's other
+    /// parts hold, unless a sweep is under way.
+    pub fn read_books(&mut self, tickets: Option<Vec<Ticket>>) -> Books {
         self.recount_after_loss();
         let accounts = |it: &Self| {
             (it.accounts.by_sender(), it.destinations.counts(), it.aside.bytes, it.inherited.bytes)
@@ -45,7 +50,37 @@ impl<D: Disk> Custody<D> {
             (self.store.stats().live_bytes == self.store.recount_live_bytes(), "the store's size"),
         ];
         let miscount = checks.into_iter().find(|(agrees, _)| !agrees).map(|(_, account)| account);
-        Books { miscount, refusals: self.refusals.replace(Vec::new()).unwrap_or_default() }
+        let breach = self.breach.or_else(|| self.check(tickets?));
+        Books { miscount, breach, refusals: self.refusals.replace(Vec::new()).unwrap_or_default() }
+    }
+
+    /// Finds a bundle that nothing would ever move again, or that wants a second disk unknown to the mirror.
+    fn check(&self, mut tickets: Vec<Ticket>) -> Option<&'static str> {
+        tickets.extend(self.acks.iter().filter_map(|(_, ack)| match *ack {
+            Ack::Superseded(ticket) => Some(ticket),
+            _ => None,
+        }));
+        let leaving = FxHashSet::from_iter(tickets.into_iter().filter_map(|it| Some(self.redeem(it)?.0)));
+        let unrouted = FxHashSet::from_iter(self.unrouted.iter().flatten().copied());
+        self.index.iter().find_map(|(key, entry)| {
+            let is_untaken = entry.role == Role::OwnMessage && !self.store.is_flagged(key);
+            match entry.place {
+                Place::Queued if !unrouted.contains(&key) => Some("had a queued bundle in no queue"),
+                Place::Leaving(_) if !leaving.contains(&key) => Some("had a leaving bundle with no ticket"),
+                Place::Parked(until) | Place::Visiting(until) if until < self.reviews.of(key) => {
+                    Some("would have overslept a bundle's wait")
+                }
+                _ if entry.expires < self.reviews.of(key) => Some("would have overslept a bundle's expiry"),
+                _ if is_untaken && !self.is_exposed(key) && !self.unreadable.has(key) => {
+                    Some("wanted no second disk for a message that nobody had taken")
+                }
+                _ => None,
+            }
+        })
+    }
+
+    pub fn note_breach(&mut self, breach: &'static str) {
+        self.breach = Some(breach);
     }
 
     pub fn note_quota_refusal(&mut self, sender: Sender, class: Class, wanted_bytes: u64) {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use harbor_bundle::{BundleId, Deferral, Kind, Lane, Lifetime, Mailbox, Route, Standing, Trail};
 use harbor_region::NodeId;
+use harbor_store::Key;
 
-use super::Second;
+use super::{Second, Tag};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -24,6 +25,8 @@ pub struct Entry {
     pub trail: Trail,
     /// Its record has the fields that only mail between counties needs.
     pub has_long_header: bool,
+    /// This node has made it as a spare, and nobody has let go of a copy on its word.
+    pub goes_round: bool,
 }
 
 /// An entry as the index holds it. A million of these must fit a small gateway, beside the store's own index.
@@ -51,6 +54,7 @@ pub struct Passport {
     codes: [u16; 2],
     trail: Trail,
     has_long_header: bool,
+    goes_round: bool,
 }
 
 impl Packed {
@@ -60,7 +64,8 @@ impl Packed {
         let Entry { fingerprint, to, lifetime, expires, course, marks, deferral, tries, place, .. } = entry;
         let nodes = [to.home, course.target];
         let codes = nodes.map(|node| (node.0 >> u16::BITS) as u16);
-        let passport = Passport { codes, trail: entry.trail, has_long_header: entry.has_long_header };
+        let Entry { trail, has_long_header, goes_round, .. } = entry;
+        let passport = Passport { codes, trail, has_long_header, goes_round };
         let passport = (passport != Passport::default()).then_some(passport);
         let kinds = passport.map_or(0, |_| Self::HAS_PASSPORT)
             | (entry.lane as u8) << 4
@@ -73,11 +78,15 @@ impl Packed {
         )
     }
 
+    pub fn hint(&self) -> u16 {
+        self.hint
+    }
+
     pub fn has_passport(self) -> bool {
         self.kinds & Self::HAS_PASSPORT != 0
     }
 
-    pub fn unpack(self, Passport { codes, trail, has_long_header }: Passport) -> Entry {
+    pub fn unpack(self, Passport { codes, trail, has_long_header, goes_round }: Passport) -> Entry {
         let Self { fingerprint, numbers, hint, lifetime, expires, kinds, marks, deferral, tries, place } =
             self;
         let [home, target] =
@@ -98,6 +107,7 @@ impl Packed {
             place,
             trail,
             has_long_header,
+            goes_round,
         }
     }
 }
@@ -107,12 +117,18 @@ impl Packed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marks(u8);
 
+/// The marks that change while a bundle is held.
+#[derive(Clone, Copy, Debug)]
+pub enum Flag {
+    Overland = 1,
+    LeftByLink = 1 << 3,
+    /// Excess that has had its turn to leave its origin.
+    LetOut = 1 << 4,
+    Detoured = 1 << 5,
+}
+
 impl Marks {
-    const OVERLAND: u8 = 1;
     const STANDING: u8 = 3 << 1;
-    const BY_LINK: u8 = 1 << 3;
-    const LET_OUT: u8 = 1 << 4;
-    const DETOURED: u8 = 1 << 5;
     const EMERGENCY: u8 = 1 << 6;
     const FIRST_VERSION: u8 = 1 << 7;
 
@@ -120,7 +136,7 @@ impl Marks {
         let emergency = u8::from(kind == Kind::Emergency) * Self::EMERGENCY;
         Self(emergency | (u8::from(is_first_version) * Self::FIRST_VERSION))
             .with_standing(route.standing)
-            .after(route)
+            .with(Flag::Overland, route.overland)
     }
 
     /// It was flagged as one, whatever its lane.
@@ -132,34 +148,16 @@ impl Marks {
         Self(self.0 & !Self::STANDING | (standing as u8) << 1)
     }
 
-    /// With what the bundle has met on this route.
-    pub fn after(self, route: &Route) -> Self {
-        self.with_overland(route.overland)
-    }
-
-    pub fn with_left_by_link(self, by_link: bool) -> Self {
-        Self(self.0 & !Self::BY_LINK | (u8::from(by_link) * Self::BY_LINK))
-    }
-
-    /// Excess that has had its turn to leave its origin.
-    pub fn with_let_out(self, is_let_out: bool) -> Self {
-        Self(self.0 & !Self::LET_OUT | (u8::from(is_let_out) * Self::LET_OUT))
+    pub fn with(self, flag: Flag, is_set: bool) -> Self {
+        Self(self.0 & !(flag as u8) | (u8::from(is_set) * flag as u8))
     }
 
     pub fn is_let_out(self) -> bool {
-        self.0 & Self::LET_OUT != 0
-    }
-
-    pub fn with_detoured(self, has_detoured: bool) -> Self {
-        Self(self.0 & !Self::DETOURED | (u8::from(has_detoured) * Self::DETOURED))
+        self.0 & Flag::LetOut as u8 != 0
     }
 
     pub fn has_detoured(self) -> bool {
-        self.0 & Self::DETOURED != 0
-    }
-
-    pub fn with_overland(self, overland: bool) -> Self {
-        Self(self.0 & !Self::OVERLAND | u8::from(overland))
+        self.0 & Flag::Detoured as u8 != 0
     }
 
     pub fn in_latest_version(self) -> Self {
@@ -167,11 +165,11 @@ impl Marks {
     }
 
     pub fn left_by_link(self) -> bool {
-        self.0 & Self::BY_LINK != 0
+        self.0 & Flag::LeftByLink as u8 != 0
     }
 
     pub fn is_overland(self) -> bool {
-        self.0 & Self::OVERLAND != 0
+        self.0 & Flag::Overland as u8 != 0
     }
 
     pub fn is_first_version(self) -> bool {
@@ -204,6 +202,19 @@ pub enum Role {
 
 impl Role {
     const ALL: [Self; 4] = [Self::Transit, Self::Note, Self::OwnMessage, Self::OwnReceipt];
+}
+
+/// What this node owes a bundle. It follows from the rest of the entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It is the custodian, and this may be the only copy.
+    Carry,
+    /// An app has submitted it here.
+    Own,
+    /// A further copy, for one place where its reader may be.
+    Spare,
+    /// Another has taken it, and it is kept only in case.
+    Aside,
 }
 
 /// What the bundle is waiting for. Queues hold bare keys and may be stale, so this has the last word.
@@ -280,6 +291,26 @@ impl Course {
 }
 
 impl Entry {
+    pub fn tag(&self, key: Key) -> Tag {
+        Tag::of(key, self)
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        match self.role {
+            Role::OwnMessage | Role::OwnReceipt => Purpose::Own,
+            Role::Transit if matches!(self.place, Place::Kept(_)) => Purpose::Aside,
+            // No first copy ever travels as a repair, so this one is not all that is left of its message.
+            Role::Transit if (self.course.stage, self.standing()) == (Stage::Copy, Standing::Repair) => {
+                Purpose::Spare
+            }
+            Role::Transit | Role::Note => Purpose::Carry,
+        }
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.purpose() == Purpose::Spare
+    }
+
     pub fn standing(&self) -> Standing {
         match Standing::ALL[usize::from((self.marks.0 & Marks::STANDING) >> 1)] {
             Standing::Fresh if self.tries > 0 && self.is_own() => Standing::Repair,

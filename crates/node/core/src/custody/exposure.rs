@@ -10,7 +10,6 @@ use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
 use super::{Custody, Entry, Fingerprint, Record, Role};
-use crate::apps::is_spare;
 
 /// Names one record of a bundle, also after a restart. A key alone may pass to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,8 +21,12 @@ pub struct Tag {
 impl Tag {
     pub const LEAST: Self = Self { key: 0, fingerprint: [0; 4] };
 
-    pub fn of(Key(key): Key, entry: &Entry) -> Self {
-        Self { key, fingerprint: entry.fingerprint.0.to_be_bytes() }
+    pub fn new(Key(key): Key, fingerprint: Fingerprint) -> Self {
+        Self { key, fingerprint: fingerprint.0.to_be_bytes() }
+    }
+
+    pub fn of(key: Key, entry: &Entry) -> Self {
+        Self::new(key, entry.fingerprint)
     }
 
     pub fn key(self) -> Key {
@@ -109,7 +112,7 @@ impl<D: Disk> Custody<D> {
         let is_receipt = matches!(entry.first_lane(), Lane::Receipt | Lane::UrgentReceipt);
         if entry.role == Role::OwnMessage {
             self.expose(key, Rank::Second);
-        } else if entry.role == Role::Transit && !is_receipt && !is_spare(entry) {
+        } else if entry.role == Role::Transit && !is_receipt && !entry.is_spare() {
             self.expose(key, Rank::Third);
         }
     }

@@ -144,11 +144,20 @@ impl Index {
         self.entries.get(key)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (Key, Entry)> {
+        self.entries.packed.iter().filter_map(|(key, _)| Some((key, self.get(key)?)))
+    }
+
     pub fn with_fingerprint(&self, fingerprint: Fingerprint) -> impl Iterator<Item = (Key, Entry)> {
         let candidates = self.by_fingerprint.candidates(self.hasher.hash_one(fingerprint));
         candidates
             .filter_map(|key| Some((key, self.get(key)?)))
             .filter(move |(_, entry)| entry.fingerprint == fingerprint)
+    }
+
+    /// The first key from `from` on whose mailbox has such a hint. It unpacks no entry, so a million take a few milliseconds.
+    pub fn find_hint(&self, from: Key, fits: impl Fn(u16) -> bool) -> Option<Key> {
+        self.entries.packed.find(from, |packed| fits(packed.hint()))
     }
 
     /// Those that name a node abroad, or have come from there.
@@ -157,7 +166,7 @@ impl Index {
     }
 
     /// The key must be free.
-    pub fn insert(&mut self, key: Key, entry: Entry) {
+    pub(super) fn insert(&mut self, key: Key, entry: Entry) {
         self.entries.insert(key, entry);
         self.census.count(&entry, 1);
         self.len += 1;
@@ -174,17 +183,14 @@ impl Index {
         self.by_fingerprint.rebuild(self.len.div_ceil(CHAIN_LENGTH), keys);
     }
 
-    /// `change` must leave the fingerprint alone.
-    pub fn update(&mut self, key: Key, change: impl FnOnce(&mut Entry)) {
-        if let Some(mut entry) = self.entries.get(key) {
-            self.census.count(&entry, -1);
-            change(&mut entry);
-            self.census.count(&entry, 1);
-            self.entries.insert(key, entry);
-        }
+    /// The two must have one fingerprint.
+    pub(super) fn replace(&mut self, key: Key, old: &Entry, new: Entry) {
+        self.census.count(old, -1);
+        self.census.count(&new, 1);
+        self.entries.insert(key, new);
     }
 
-    pub fn remove(&mut self, key: Key) {
+    pub(super) fn remove(&mut self, key: Key) {
         let Some(entry) = self.entries.remove(key) else { return };
         self.census.count(&entry, -1);
         self.len -= 1;

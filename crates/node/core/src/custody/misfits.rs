@@ -12,7 +12,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, Instant};
 use harbor_store::{Disk, Key, Mark};
 
-use super::{Ack, Claim, Custody, Fingerprint, is_file};
+use super::{Ack, Claim, Custody, Fingerprint, Move, Reason, Tag, is_file};
 
 /// Enough for the store to free its waste, and for a passing want of room to end.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -115,7 +115,9 @@ impl<D: Disk> Custody<D> {
         if self.store.is_over_user_quota() && self.has_free(0, 0) {
             self.misfits.ceiling = Some((self.store.stats().file_bytes, now));
         }
-        misfits.iter().for_each(|&(key, _)| self.discard(key));
+        for &(key, whose) in &misfits {
+            self.apply(Tag::new(key, whose), Move::End(Reason::NeverSaved));
+        }
         let may_be_theirs = |(_, ack): &(Mark, Ack)| match ack {
             Ack::ToApp(_, id) => misfits.iter().any(|&(_, whose)| whose == Fingerprint::of(*id)),
             Ack::ToNode(..) => true,

@@ -5,11 +5,13 @@
 
 mod accounts;
 mod acks;
+mod apply;
 mod aside;
 mod books;
 mod bulk_for_air;
 mod chains;
 mod clock;
+mod draining;
 mod entry;
 mod exposure;
 mod index;
@@ -22,24 +24,28 @@ mod pages;
 mod quota;
 pub mod record;
 mod released;
+mod reviews;
 mod timekeeping;
+mod unanswered;
 mod unreadable;
 mod unstored;
 mod watched;
 
 use std::collections::VecDeque;
 
-use harbor_bundle::{Bundle, BundleId, Instant, Lane, Trail};
+use harbor_bundle::{Bundle, BundleId, Instant, Kind, Lane};
 use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
 
 use accounts::Accounts;
 pub use acks::Ack;
+use apply::Ends;
+pub use apply::{Move, Reason};
 use aside::Aside;
 pub use books::{Books, QuotaRefusal};
 pub use clock::{Clock, Second};
-pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
+pub use entry::{Course, Entry, Fingerprint, Flag, Marks, Place, Purpose, Role, Serial, Stage};
 use exposure::Exposure;
 pub use exposure::{Rank, Tag};
 pub use index::Index;
@@ -54,9 +60,12 @@ use record::Exemption;
 pub use record::{Record, Sender};
 pub use released::Release;
 use released::Released;
+use reviews::Reviews;
 pub use timekeeping::{Readings, Timekeeper};
+use unanswered::Unanswered;
 use unreadable::Unreadable;
 use unstored::Unstored;
+pub use watched::DESK_NOTE_V1;
 use watched::Watched;
 
 pub struct Custody<D> {
@@ -68,12 +77,15 @@ pub struct Custody<D> {
     unreadable: Unreadable,
     /// In the order of their marks.
     acks: VecDeque<(Mark, Ack)>,
+    unanswered: Unanswered,
     store: Store<D>,
     failing_since: Option<Instant>,
     pub index: Index,
     pub clock: Clock,
     timekeeper: Timekeeper,
+    /// It is above the plan's while the store is `draining`.
     quota_bytes: u64,
+    planned_quota_bytes: u64,
     accounts: Accounts,
     released: Released,
     destinations: Destinations,
@@ -84,9 +96,11 @@ pub struct Custody<D> {
     unstored: Unstored,
     /// For whoever reads the books, if anyone does.
     refusals: Option<Vec<QuotaRefusal>>,
+    pub ends: Ends,
+    /// The last move that was refused for breaking an invariant.
+    breach: Option<&'static str>,
     serial: u32,
-    /// The earliest second at which some entry needs another look.
-    next_review: Second,
+    pub reviews: Reviews,
 }
 
 impl<D: Disk> Custody<D> {
@@ -116,7 +130,6 @@ impl<D: Disk> Custody<D> {
             }
             destinations.note_exemption(key, &record);
             inherited.note(key, &record, bytes.len());
-            destinations.add(&record.entry(), bytes.len());
             watched.note(key, record.bundle.envelope.kind, sealed);
             entries.insert(key, record.entry());
         })?;
@@ -126,7 +139,8 @@ impl<D: Disk> Custody<D> {
             // The first sweep wakes whatever is parked, a slice at a time.
             let (kept, parked) =
                 (Place::Kept(Second::after(clock.uptime_at_boot)), Place::Parked(Second::default()));
-            index.update(key, |entry| entry.place = if store.is_flagged(key) { kept } else { parked });
+            let place = if store.is_flagged(key) { kept } else { parked };
+            index.get(key).inspect(|entry| index.replace(key, entry, Entry { place, ..*entry }));
         }
         let quota_bytes = config.quota_bytes;
         let mut custody = Self {
@@ -136,12 +150,14 @@ impl<D: Disk> Custody<D> {
             offers: Offers::default(),
             unreadable: Unreadable::default(),
             acks: VecDeque::new(),
+            unanswered: Unanswered::default(),
             store,
             failing_since: None,
             index,
             clock,
             timekeeper,
             quota_bytes,
+            planned_quota_bytes: quota_bytes,
             accounts,
             released,
             destinations,
@@ -151,18 +167,19 @@ impl<D: Disk> Custody<D> {
             misfits: Misfits::default(),
             unstored: Unstored::default(),
             refusals: None,
+            ends: Ends::default(),
+            breach: None,
             serial: 0,
-            next_review: Second::default(),
+            reviews: Reviews::default(),
         };
         for key in (0..custody.index.end() as u32).map(Key) {
-            if custody.store.is_flagged(key) {
-                custody.stop_counting(key);
+            let Some(entry) = custody.index.get(key) else { continue };
+            custody.count(key, &entry, custody.store.record_len(key).unwrap_or(0));
+            match custody.store.is_flagged(key) {
                 // One that its sender has brought stays exposed, as its record says.
-                if custody.index.get(key).is_none_or(|entry| !entry.is_own()) {
-                    custody.exposure.set(key, false);
-                }
-            } else if custody.index.get(key).is_some_and(|entry| custody.is_origin_of(entry.fingerprint)) {
-                custody.exposure.set(key, true);
+                true if !entry.is_own() => custody.exposure.set(key, false),
+                false if custody.is_origin_of(entry.fingerprint) => custody.exposure.set(key, true),
+                _ => {}
             }
         }
         Ok(custody)
@@ -174,9 +191,17 @@ impl<D: Disk> Custody<D> {
         if self.is_copy_too_many(entry.fingerprint, bytes.len() as u64) {
             return Err(Error::Quota);
         }
-        let key = self.store.put(&bytes).inspect_err(|error| {
-            self.aside.is_in_the_way |= matches!(error, Error::Quota) && self.aside.bytes > 0;
-        })?;
+        if entry.lane.is_urgent() || entry.marks.is_emergency() {
+            self.store.rush();
+        }
+        // Whoever waits for it says so by `acknowledge`.
+        let put = |store: &mut Store<D>| store.put(&bytes);
+        let is_receipt = record.bundle.envelope.kind == Kind::Receipt;
+        let key = if is_receipt { self.store.unhurried(put) } else { put(&mut self.store) }.inspect_err(
+            |error| {
+                self.aside.is_in_the_way |= matches!(error, Error::Quota) && self.aside.bytes > 0;
+            },
+        )?;
         self.timekeeper.note_bundle();
         if quota::is_file(bytes.len() as u64) {
             self.note_unsaved_file(key, entry.fingerprint);
@@ -188,12 +213,12 @@ impl<D: Disk> Custody<D> {
         self.destinations.note_exemption(key, record);
         self.inherited.note(key, record, bytes.len());
         self.set_exposed(key, self.is_origin_of(entry.fingerprint));
-        self.destinations.add(&entry, bytes.len());
-        self.review_at(entry.expires);
+        self.count(key, &entry, bytes.len());
+        self.reviews.ask(key, entry.expires);
         Ok(key)
     }
 
-    /// Replaces a bundle's record, and makes it no longer a spare.
+    /// Replaces a bundle's record, which makes this node its custodian again. The caller must have it routed.
     fn rewrite(&mut self, key: Key, record: &Record) -> Result<(), Error> {
         let (bytes, old_len) = (record.encode(), self.store.record_len(key).unwrap_or(0));
         let entry = self.index.get(key).ok_or(Error::NoSuchKey)?;
@@ -201,18 +226,17 @@ impl<D: Disk> Custody<D> {
             return Err(Error::Quota);
         }
         self.store.replace(key, &bytes)?;
-        self.count_again(key);
         // Its header may be of another length.
         if let Some(sender) = self.accounts.refund(key, old_len) {
             self.accounts.charge(key, sender, bytes.len());
         }
+        let (marks, has_long_header) = (entry.marks.in_latest_version(), record.has_long_header());
+        let new = Entry { marks, has_long_header, place: Place::Queued, ..entry };
         self.inherited.forget(key);
         self.inherited.note(key, record, bytes.len());
-        self.destinations.subtract(&entry, old_len);
-        self.destinations.add(&entry, bytes.len());
-        self.index.update(key, |entry| {
-            (entry.marks, entry.has_long_header) = (entry.marks.in_latest_version(), record.has_long_header())
-        });
+        self.uncount(&entry, old_len);
+        self.count(key, &new, bytes.len());
+        self.index.replace(key, &entry, new);
         if self.is_origin_of(entry.fingerprint) {
             self.set_exposed(key, true);
         }
@@ -232,20 +256,6 @@ impl<D: Disk> Custody<D> {
             exemption: Exemption::None,
             is_first_version: false,
         }
-    }
-
-    pub fn discard(&mut self, key: Key) {
-        self.set_exposed(key, false);
-        self.count_again(key);
-        self.refund(key);
-        if let Some(entry) = self.index.get(key) {
-            self.destinations.subtract(&entry, self.store.record_len(key).unwrap_or(0));
-        }
-        self.index.remove(key);
-        self.inherited.forget(key);
-        self.offers.forget(key);
-        self.unreadable.forget(key);
-        self.store.remove(key);
     }
 
     /// For the records that are no bundles, and for the driver's syncs.
@@ -287,10 +297,10 @@ impl<D: Disk> Custody<D> {
     pub fn shrink(&mut self) {
         self.index.shrink();
         self.offers.shrink();
+        self.unanswered.shrink();
         self.acks.shrink_to(2 * self.acks.len());
         self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.destinations.shrink();
-        self.aside.shrink();
         self.accounts.shrink();
     }
 
@@ -298,13 +308,17 @@ impl<D: Disk> Custody<D> {
         self.index.memory_bytes()
             + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
             + self.destinations.memory_bytes()
-            + self.aside.memory_bytes()
             + self.inherited.memory_bytes()
             + self.accounts.memory_bytes()
     }
 
+    /// Call before any bundle moves in a turn.
+    pub fn note_turn(&mut self, now: Instant) {
+        self.timekeeper.note_turn(now, &self.clock);
+    }
+
     pub fn read(&mut self, key: Key) -> Result<Record, Error> {
-        Record::decode(&self.store.get(key)?).ok_or(Error::Corrupt)
+        Record::decode_in_run(&self.store.get(key)?, self.timekeeper.unbroken_after).ok_or(Error::Corrupt)
     }
 
     /// A stored copy of this very bundle, among the entries that `fits` accepts.
@@ -353,7 +367,7 @@ impl<D: Disk> Custody<D> {
                 }
                 return Some(record);
             }
-            Err(Error::Corrupt) => self.discard(key),
+            Err(Error::Corrupt) => _ = self.apply(entry.tag(key), Move::End(Reason::Corrupt)),
             Err(_) => {
                 self.unreadable.exposed += u64::from(self.exposure.has(key));
                 // Its mirror hands it back, and that copy is the one to guard.
@@ -365,30 +379,9 @@ impl<D: Disk> Custody<D> {
         None
     }
 
-    /// Keeps a bundle that another has taken.
-    pub fn keep(&mut self, key: Key, since: Second) {
-        self.stop_carrying(key, since);
-        self.note_taken(key);
-    }
-
     /// Whether it is kept, or is being sent again after that.
     pub fn is_for_repair(&self, key: Key) -> bool {
         self.store.is_flagged(key) || self.index.get(key).is_some_and(|it| matches!(it.place, Place::Kept(_)))
-    }
-
-    fn stop_carrying(&mut self, key: Key, since: Second) {
-        self.index.update(key, |entry| {
-            (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false));
-        });
-        self.set_trail(key, Trail::NONE);
-    }
-
-    /// Another record, node or app has it now. Nothing else ends the exposure of a sound record. The store's flag says so
-    /// after a restart, and saves that from sending another copy at once.
-    fn note_taken(&mut self, key: Key) {
-        self.store.flag(key);
-        self.set_exposed(key, false);
-        self.stop_counting(key);
     }
 
     pub fn sealed_bytes(&self, key: Key, entry: &Entry) -> u32 {
@@ -396,41 +389,10 @@ impl<D: Disk> Custody<D> {
         bytes.unwrap_or(0).saturating_sub(record::header_bytes_of(entry)) as u32
     }
 
-    /// Also voids any handover that is under way.
-    pub fn set_place(&mut self, key: Key, place: Place) {
-        self.count_again(key);
-        self.index.update(key, |entry| entry.place = place);
-    }
-
-    pub fn set_course(&mut self, key: Key, course: Course) {
-        self.count_again(key);
-        if let Some(entry) = self.index.get(key).filter(|entry| entry.course.target != course.target) {
-            let bytes = self.store.record_len(key).unwrap_or(0);
-            self.destinations.subtract(&entry, bytes);
-            self.destinations.add(&Entry { course, ..entry }, bytes);
-        }
-        self.index.update(key, |entry| entry.course = course);
-    }
-
-    pub fn set_trail(&mut self, key: Key, trail: Trail) {
-        if let Some(entry) = self.index.get(key).filter(|entry| entry.trail != trail) {
-            self.count_again(key);
-            let bytes = self.store.record_len(key).unwrap_or(0);
-            self.destinations.subtract(&entry, bytes);
-            self.destinations.add(&Entry { trail, ..entry }, bytes);
-            self.index.update(key, |entry| entry.trail = trail);
-        }
-    }
-
-    pub fn park(&mut self, key: Key, until: Second) {
-        self.set_place(key, Place::Parked(until));
-        self.review_at(until);
-    }
-
     /// Starts a handover.
     pub fn hand_out(&mut self, key: Key) -> Ticket {
         self.serial = self.serial.wrapping_add(1);
-        self.set_place(key, Place::Leaving(Serial(self.serial)));
+        self.apply_at(key, Move::Wait(Place::Leaving(Serial(self.serial))));
         Ticket(u64::from(self.serial) << 32 | u64::from(key.0))
     }
 
@@ -442,20 +404,7 @@ impl<D: Disk> Custody<D> {
     }
 }
 
-impl<D> Custody<D> {
-    pub fn review_at(&mut self, second: Second) {
-        self.next_review = self.next_review.min(second);
-    }
-
-    pub fn next_review(&self) -> Second {
-        self.next_review
-    }
-
-    /// A sweep is starting, which asks again for each review that is still wanted.
-    pub fn clear_reviews(&mut self) {
-        self.next_review = Second::NEVER;
-    }
-}
+impl<D> Custody<D> {}
 
 /// The bundles that a node which started on this disk would be the custodian of: each one's key, and the start of its id.
 /// Copies that are kept only for repair are left out.

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Kind, Route, Standing};
+use harbor_bundle::{Bundle, Instant, Kind, Route, Standing, Trail};
 use harbor_store::{Disk, Key};
 
-use super::{Ack, Claim, Course, Custody, Entry, Exemption, Place, Rank, Record, Role, Stage, is_file};
+use super::{
+    Ack, Claim, Course, Custody, Entry, Exemption, Flag, Move, Place, Rank, Reason, Record, Role, Second,
+    Stage, Tag, is_file,
+};
 
 /// When the sweep first looks at a copy that is kept for repair.
 const FIRST_URGENT_REVIEW: Duration = Duration::from_secs(3);
@@ -45,7 +48,13 @@ impl<D: Disk> Custody<D> {
     ) -> Option<Key> {
         let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
         // Copies that are bound for different nodes are both needed.
-        if let Some((key, held)) = self.find(id, |held| held.course.target == course.target) {
+        // Excess stands for no other copy, as a revoked node may have lied about its age.
+        let is_excess = bundle.route.standing == Standing::Excess;
+        let is_alike = |held: &Entry| {
+            held.course.target == course.target
+                && (is_excess || held.standing() != Standing::Excess || held.is_own())
+        };
+        if let Some((key, held)) = self.find(id, is_alike) {
             self.watched.note(key, bundle.envelope.kind, &bundle.envelope.sealed);
             return self.merge(key, held, &bundle.route);
         }
@@ -65,6 +74,7 @@ impl<D: Disk> Custody<D> {
     /// our word. So the record must say all that a new one would, and is rewritten unless it does.
     fn merge(&mut self, key: Key, mut held: Record, route: &Route) -> Option<Key> {
         let (entry, mut course) = (self.index.get(key)?, Course::of(route));
+        self.apply(entry.tag(key), Move::GoRound(false));
         if course.stage == Stage::Copy {
             // It serves only one claimant, and the held one may be owed to more.
             course.stage = entry.course.stage;
@@ -76,28 +86,30 @@ impl<D: Disk> Custody<D> {
         } else {
             held.bundle.route.standing
         };
-        let merged = Route { standing, ..course.onto(held.bundle.route.clone()) };
-        let is_spare = self.store.is_flagged(key);
+        let reader = held.bundle.route.reader.or(route.reader);
+        let merged = Route { standing, reader, ..course.onto(held.bundle.route.clone()) };
+        let is_taken = self.store.is_flagged(key);
         let is_first_return = !held.has_returned
             && self.exposure.has(key)
             && !is_file(held.bundle.envelope.sealed.len() as u64);
         // A first copy becomes a repair only at a mirror that has it for repair too, whose word of that may follow.
-        let may_be_ours = !is_repair || holds_repair || is_spare || is_first_return && entry.is_own();
+        let may_be_ours = !is_repair || holds_repair || is_taken || is_first_return && entry.is_own();
         if !may_be_ours && matches!(entry.place, Place::Leaving(_)) {
             return Some(key);
         }
-        if is_spare || is_first_return || merged != held.bundle.route {
+        if is_taken || is_first_return || merged != held.bundle.route {
             (held.bundle.route, held.has_returned) = (merged, true);
             let claim = Claim::of(held.bundle.envelope.kind, standing);
             self.can_store(claim).then(|| self.rewrite(key, &held).ok())??;
         }
-        self.set_trail(key, route.trail);
-        self.index.update(key, |entry| {
-            entry.marks = entry.marks.after(route).with_standing(standing);
-            if !is_repair {
-                (entry.tries, entry.lane) = (0, held.bundle.lane());
-            }
-        });
+        let tag = entry.tag(key);
+        self.apply(tag, Move::Trail(route.trail));
+        self.apply(tag, Move::Mark(Flag::Overland, route.overland));
+        self.apply(tag, Move::Stand(standing));
+        if !is_repair {
+            self.apply(tag, Move::Tries(0));
+            self.apply(tag, Move::Lane(held.bundle.lane()));
+        }
         // Our own handover may be to the very node that is letting go, so it must count for nothing.
         self.send_on(key, course);
         Some(key)
@@ -179,17 +191,14 @@ impl<D: Disk> Custody<D> {
         if let Some(entry) =
             self.index.get(key).filter(|it| course.target.is_abroad() && it.course.target != course.target)
         {
-            self.set_trail(key, entry.trail.afresh());
+            self.apply(entry.tag(key), Move::Trail(entry.trail.afresh()));
         }
-        self.set_course(key, course);
+        self.apply_at(key, Move::Route(course));
         self.requeue(key);
     }
 
     pub fn requeue(&mut self, key: Key) {
-        if let Some(entry) = self.index.get(key) {
-            self.set_place(key, Place::Queued);
-            self.unrouted[entry.lane as usize].push_back(key);
-        }
+        self.apply_at(key, Move::Wait(Place::Queued));
     }
 
     pub fn has_unrouted(&self) -> bool {
@@ -202,18 +211,19 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn rest(&mut self, now: Instant, key: Key, span: Duration) {
-        self.park(key, self.clock.second(now) + span);
+        self.apply_at(key, Move::Wait(Place::Parked(self.clock.second(now) + span)));
     }
 
     /// Ends this node's part in carrying a bundle. A resident's own message stays for repair.
-    pub fn let_go(&mut self, now: Instant, key: Key, entry: &Entry) {
+    pub fn let_go(&mut self, now: Instant, key: Key, entry: &Entry, reason: Reason) {
         if entry.role != Role::OwnMessage {
-            return self.discard(key);
+            self.apply(entry.tag(key), Move::End(reason));
+            return;
         }
         let is_declined = self.offers.round(key).is_some_and(|round| !round.placed);
         self.await_receipt(now, key, entry);
         if !is_declined {
-            self.note_taken(key);
+            self.apply(entry.tag(key), Move::Taken);
         }
     }
 
@@ -221,8 +231,21 @@ impl<D: Disk> Custody<D> {
     pub fn await_receipt(&mut self, now: Instant, key: Key, entry: &Entry) {
         let second = self.clock.second(now);
         self.offers.forget(key);
-        self.stop_carrying(key, second);
-        self.review_at(second + if entry.lane.is_urgent() { FIRST_URGENT_REVIEW } else { FIRST_REVIEW });
+        self.stop_carrying(entry.tag(key), second);
+        self.reviews
+            .ask(key, second + if entry.lane.is_urgent() { FIRST_URGENT_REVIEW } else { FIRST_REVIEW });
+    }
+
+    /// Sets a bundle aside that another has taken.
+    pub fn keep(&mut self, tag: Tag, since: Second) {
+        self.stop_carrying(tag, since);
+        self.apply(tag, Move::Taken);
+    }
+
+    fn stop_carrying(&mut self, tag: Tag, since: Second) {
+        self.apply(tag, Move::Wait(Place::Kept(since)));
+        self.apply(tag, Move::Mark(Flag::Overland, false));
+        self.apply(tag, Move::Trail(Trail::NONE));
     }
 
     /// For a bundle that other records here now stand for. A crash could keep its removal and tear those, so it is

@@ -14,6 +14,8 @@ pub struct Round {
     pub served: Vec<Sender>,
     /// One of them took it, or was sent a copy.
     pub placed: bool,
+    /// Its check names one who took it.
+    pub is_proven: bool,
     credited: Vec<Sender>,
 }
 
@@ -30,6 +32,15 @@ impl Offers {
         let round = self.0.entry(key).or_default();
         round.served.push(resident);
         round.placed |= placed;
+    }
+
+    pub fn note_proven(&mut self, key: Key) {
+        self.0.entry(key).or_default().is_proven = true;
+    }
+
+    /// One has taken it at another node.
+    pub fn note_placed(&mut self, key: Key) {
+        self.0.entry(key).or_default().placed = true;
     }
 
     /// Gives a resident another turn at all that nobody has taken.

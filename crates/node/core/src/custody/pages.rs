@@ -50,6 +50,17 @@ impl<T: Copy> Pages<T> {
         (0..self.end() as u32).filter_map(|key| Some((Key(key), self.get(Key(key))?)))
     }
 
+    /// The first key from `from` on whose value fits, without copying the rest.
+    pub fn find(&self, from: Key, fits: impl Fn(&T) -> bool) -> Option<Key> {
+        let (first, skipped) = split(from);
+        self.pages.iter().enumerate().skip(first).find_map(|(number, page)| {
+            let (page, start) = (page.as_ref()?, if number == first { skipped } else { 0 });
+            let slot =
+                (start..PAGE_KEYS).find(|&slot| fits(&page.slots[slot]) && page.used >> slot & 1 == 1)?;
+            Some(Key((number * PAGE_KEYS + slot) as u32))
+        })
+    }
+
     pub fn insert(&mut self, key: Key, value: T) {
         let (number, slot) = split(key);
         if self.pages.len() <= number {

@@ -41,9 +41,6 @@ const PASSING_PERCENT: u64 = 83;
 const EXTRA_TEXTS_PERCENT: u64 = 1;
 const MOST_EXTRA_TEXTS: usize = 16;
 
-/// Past the second of these, more than waste is in an emergency's way. Room is then made down to the first.
-const OVERFULL_PERCENTS: [u64; 2] = [85, 87];
-
 /// Emergencies that hold this much have had more than any other mail leaves them.
 const FLOOD_PERCENT: u64 = 3;
 
@@ -262,7 +259,11 @@ impl<D: Disk> Custody<D> {
         self.quota_bytes
     }
 
-    pub fn set_quota(&mut self, quota_bytes: u64) {
+    pub(super) fn emergency_bytes(&self) -> u64 {
+        self.destinations.emergencies.1
+    }
+
+    pub(super) fn set_quota(&mut self, quota_bytes: u64) {
         self.quota_bytes = quota_bytes;
         self.store.set_quota(quota_bytes);
     }
@@ -270,20 +271,6 @@ impl<D: Disk> Custody<D> {
     /// Whether it is too full for anybody's short text, and not just waiting for compaction.
     pub fn refuses_texts(&self) -> bool {
         !self.is_under(Claim::Text, SHORT_TEXT_BYTES)
-    }
-
-    /// How much must go of the copies that "saved" rests on. All other mail stops short of this, so only emergencies, a
-    /// smaller quota or a disk that is really full can bring it about.
-    pub fn bytes_wanted_for_emergencies(&self) -> u64 {
-        let live_bytes = self.store.stats().live_bytes.saturating_sub(self.aside.bytes);
-        let [least, most] = OVERFULL_PERCENTS.map(|percent| self.quota_bytes / 100 * percent);
-        if self.store.is_out_of_room() {
-            u64::MAX
-        } else if live_bytes > most && !self.leaves_free(0, Claim::FurtherEmergency) {
-            live_bytes - least
-        } else {
-            0
-        }
     }
 
     /// Whether this many more sealed bytes fit the part of the quota that is open to the claim.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use harbor_bundle::{
-    Bundle, Deferral, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Route, Standing, Trail,
+    Bundle, Counting, Deferral, Envelope, Kind, Lifetime, Mailbox, ReaderCheck, ResidentKey, Route, Standing,
+    Trail,
 };
 use harbor_region::NodeId;
 
@@ -18,6 +19,8 @@ const BUNDLE_V2: u8 = 3;
 const READING_V1: u8 = 4;
 /// The start of a resident's key, and sealed bytes that their app has left here.
 pub const DEPOSIT_V1: u8 = 8;
+/// The same, with its resident's home.
+pub const DEPOSIT_V2: u8 = 32;
 /// An open call that a dispatcher's app had left here. This and the next are only read.
 pub const STANDBY_V1: u8 = 9;
 /// What became of such a call.
@@ -33,8 +36,11 @@ const LONG_BUNDLE_V1: u8 = 17;
 
 /// A release that a mirror may have missed.
 pub const RELEASE_V1: u8 = 18;
+/// A count, so many claimants who have had their turn at a message, and that bundle's record.
+pub const UNPROVEN_V1: u8 = 19;
 
 const HEADER_BYTES: usize = 29;
+const REDIRECTS_AT: usize = HEADER_BYTES - 3;
 /// Version 1 had an exit after the target, and a count of heirs in the deferral's place. Routes need neither now.
 const EXIT_BYTES: usize = 2;
 /// The codes of the home's county and the target's, and the borders that it has crossed.
@@ -51,6 +57,7 @@ const STANDS_ALONE: u8 = 8;
 const WAITS_FOR_AIR: u8 = 16;
 const PASSES_ALONE: u8 = 32;
 const INHERITED: u8 = 64;
+const HAS_READER: u8 = 128;
 
 /// Why a bundle that was let into a crowded store does not count against other mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,7 +148,8 @@ impl Record {
                 | flag(STANDS_ALONE, self.stands_alone)
                 | flag(WAITS_FOR_AIR, self.exemption == Exemption::WaitsForAir)
                 | flag(PASSES_ALONE, self.exemption == Exemption::PassesAlone)
-                | flag(INHERITED, self.exemption == Exemption::Inherited),
+                | flag(INHERITED, self.exemption == Exemption::Inherited)
+                | flag(HAS_READER, route.reader.is_some()),
         );
         out.put_u32(self.fingerprint.0);
         // Rounded up, so that nothing expires early.
@@ -151,7 +159,8 @@ impl Record {
         out.put_u16(envelope.to.hint);
         out.put_u16(route.target.number());
         out.put_slice(&[envelope.kind as u8, envelope.lifetime.0, route.standing as u8]);
-        out.put_slice(&[route.deferral.0, route.redirects, 0, 0]);
+        out.put_slice(&[route.deferral.0, route.counting.beside(route.redirects)]);
+        out.put_slice(&route.reader.map_or([0; 2], |check| check.0));
         if self.has_long_header() {
             for node in [envelope.to.home, route.target] {
                 out.put_u16((node.0 >> u16::BITS) as u16);
@@ -169,6 +178,15 @@ impl Record {
         Some(record)
     }
 
+    /// Only the run that wrote a record has counted all the time since.
+    pub fn decode_in_run(bytes: &Bytes, unbroken_after: Duration) -> Option<Self> {
+        let mut record = Self::decode(bytes)?;
+        if record.written > unbroken_after && !record.is_first_version {
+            record.bundle.route.counting = Counting::split(bytes[REDIRECTS_AT]).0;
+        }
+        Some(record)
+    }
+
     /// The record with its sealed bytes left out, and those bytes.
     pub fn decode_header(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let &[version @ (BUNDLE_V1 | BUNDLE_V2 | LONG_BUNDLE_V1), flags, ..] = bytes else { return None };
@@ -181,8 +199,9 @@ impl Record {
         let age = Duration::from_millis(fields.get_u32().into());
         let mut to = Mailbox { home: NodeId::numbered(fields.get_u16()), hint: fields.get_u16() };
         let mut target = NodeId::numbered(fields.get_u16());
-        // The last two bytes are spare.
-        let [kind, lifetime, standing, deferral, redirects, _, _] = fields[exit_bytes..].try_into().ok()?;
+        let [kind, lifetime, standing, deferral, redirects, reader @ ..]: [u8; 7] =
+            fields[exit_bytes..].try_into().ok()?;
+        let reader = (flags & HAS_READER != 0).then_some(ReaderCheck(reader));
         let (long_part, rest) =
             if version == LONG_BUNDLE_V1 { rest.split_first_chunk()? } else { (&[0; LONG_PART_BYTES], rest) };
         let mut long_part = long_part.as_slice();
@@ -199,9 +218,10 @@ impl Record {
         let standing = *Standing::ALL.get(usize::from(standing))?;
         let (deferral, overland) =
             (Deferral(if is_first_version { 0 } else { deferral }), flags & OVERLAND != 0);
+        let (_, redirects) = Counting::split(redirects);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
-            route: Route { redirects, standing, deferral, overland, trail, ..Route::to(target) },
+            route: Route { redirects, standing, deferral, overland, trail, reader, ..Route::to(target) },
             age,
         };
         Some((
@@ -246,6 +266,7 @@ impl Record {
             place: Place::Queued,
             trail: route.trail,
             has_long_header: self.has_long_header(),
+            goes_round: false,
         }
     }
 }

@@ -4,15 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{BundleId, Instant};
+use harbor_bundle::{Bundle, BundleId, Instant, Standing};
 use harbor_store::{Disk, Key};
 
 use super::record::RELEASE_V1;
-use super::{Custody, Record, Role, Second, Tag};
+use super::{Custody, Move, Reason, Record, Role, Second, Tag};
 
 /// Past either limit, those that expire first are forgotten. They then take under 1% of the store.
 const MOST: usize = 1 << 14;
 const QUOTA_BYTES_EACH: u64 = 8192;
+
+/// On disk a bundle's time is rounded up and the clock's reading down, so the last bundle can seem this much later than the start.
+const ROUNDING: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub struct Release {
@@ -55,7 +58,7 @@ impl<D: Disk> Custody<D> {
         if let Some(entry) = self.index.get(key).filter(|entry| entry.role == Role::OwnMessage) {
             // One that a mirror has handed back was written later than it was first saved.
             let is_from_before_start =
-                record.written.saturating_sub(record.bundle.age) <= self.clock.uptime_at_boot;
+                record.written.saturating_sub(record.bundle.age) <= self.clock.uptime_at_boot + ROUNDING;
             self.released.fresh.push(Release {
                 tag: Tag::of(key, &entry),
                 is_from_before_start,
@@ -63,7 +66,11 @@ impl<D: Disk> Custody<D> {
                 expires: entry.expires,
             });
         }
-        self.discard(key);
+        self.apply_at(key, Move::End(Reason::Released));
+    }
+
+    pub fn has_releases(&self) -> bool {
+        !self.released.fresh.is_empty()
     }
 
     pub fn take_releases(&mut self) -> Vec<Release> {
@@ -79,6 +86,14 @@ impl<D: Disk> Custody<D> {
 
     pub fn was_released(&self, id: BundleId) -> bool {
         self.released.records.contains_key(&id)
+    }
+
+    /// Whether a mirror has sent this on while this node was down, after its sender had finished with it. A repair passes, as
+    /// an app that has gone back to a backup may want it again.
+    pub fn is_called_off(&self, Bundle { envelope, route, .. }: &Bundle) -> bool {
+        !self.released.records.is_empty()
+            && route.standing != Standing::Repair
+            && self.was_released(envelope.id())
     }
 
     /// Its sender has submitted it again, or it need be remembered no longer.

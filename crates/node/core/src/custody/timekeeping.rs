@@ -15,11 +15,17 @@ use super::record::{decode_reading, encode_reading};
 /// short lives add up, and a long one costs the flash little.
 const PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 
+/// A node that has had no turn for longer may have been paused, while bundles waited for it where nobody counts.
+const LONGEST_STILLNESS: Duration = Duration::from_secs(150);
+/// It has read those by then.
+const BUFFERS_READ: Duration = Duration::from_secs(2);
+
 /// What a store's records say of its clock, as they are replayed.
 #[derive(Default)]
 pub struct Readings {
     own: Vec<(Duration, Key)>,
     last_bundle: Duration,
+    latest_bundle: Duration,
 }
 
 impl Readings {
@@ -29,7 +35,7 @@ impl Readings {
     }
 
     pub fn note_bundle(&mut self, written: Duration) {
-        self.last_bundle = written;
+        (self.last_bundle, self.latest_bundle) = (written, written.max(self.latest_bundle));
     }
 
     /// Where damage has left several readings, the lowest ages nothing falsely. A store with none has only the word
@@ -39,7 +45,9 @@ impl Readings {
         self.own.iter().skip(1).for_each(|&(_, key)| store.remove(key));
         let (uptime_at_boot, key) =
             self.own.first().map_or((self.last_bundle, None), |&(at, key)| (at, Some(key)));
-        (Clock { boot: now, uptime_at_boot }, Timekeeper { key, is_behind: false, next: now + PAUSES[0] })
+        let (next, unbroken_after) = (now + PAUSES[0], uptime_at_boot.max(self.latest_bundle));
+        let timekeeper = Timekeeper { key, is_behind: false, next, last_turn: now, unbroken_after };
+        (Clock { boot: now, uptime_at_boot }, timekeeper)
     }
 }
 
@@ -49,9 +57,18 @@ pub struct Timekeeper {
     is_behind: bool,
     /// When a reading is due, if bundles are held.
     pub next: Instant,
+    last_turn: Instant,
+    /// A bundle that was written by this uptime may have aged uncounted.
+    pub unbroken_after: Duration,
 }
 
 impl Timekeeper {
+    pub fn note_turn(&mut self, now: Instant, clock: &Clock) {
+        if now - std::mem::replace(&mut self.last_turn, now) > LONGEST_STILLNESS {
+            self.unbroken_after = clock.uptime(now) + BUFFERS_READ;
+        }
+    }
+
     pub fn note_bundle(&mut self) {
         self.is_behind = true;
     }
@@ -63,7 +80,8 @@ impl Timekeeper {
 
     /// If the store refuses it, a restart only finds an earlier reading.
     pub fn write<D: Disk>(&mut self, now: Instant, clock: &Clock, store: &mut Store<D>) {
-        self.key = store.jot(self.key, &encode_reading(clock.uptime(now))).ok().or(self.key);
+        let reading = encode_reading(clock.uptime(now));
+        self.key = store.unhurried(|store| store.jot(self.key, &reading)).ok().or(self.key);
         (self.is_behind, self.next) = (false, now + (now - clock.boot).clamp(PAUSES[0], PAUSES[1]));
     }
 }

@@ -28,6 +28,10 @@ impl Unreadable {
         ((now - *self.since.entry(key).or_insert(now)) / 2).clamp(RESTS[0], RESTS[1])
     }
 
+    pub fn has(&self, key: Key) -> bool {
+        self.since.contains_key(&key)
+    }
+
     /// True if it had failed to read.
     pub fn forget(&mut self, key: Key) -> bool {
         !self.since.is_empty() && self.since.remove(&key).is_some()

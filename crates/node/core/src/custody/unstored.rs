@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, BundleId, Instant};
 use harbor_store::{Disk, Key};
 
-use super::{Custody, Fingerprint, Place, Role, is_file};
+use super::{Custody, Fingerprint, Move, Place, Reason, Role, is_file};
 
 /// A file passes again after this, or twice as long as before, as the node ahead probably has it.
 const LEAST_PAUSE: Duration = Duration::from_secs(600);
@@ -51,7 +51,7 @@ impl<D: Disk> Custody<D> {
         let is_imported = |&(key, _): &(Key, _)| self.index.get(key).is_some_and(|it| it.trail.is_imported());
         if let Some((key, _)) = self.passing().filter(|it| is_imported(it) && !file.route.trail.is_imported())
         {
-            self.discard(key);
+            self.apply_at(key, Move::End(Reason::GaveWay));
         }
         if self.passing().is_some() || self.has_file_ahead_of(Fingerprint::of(id)) {
             return false;
@@ -63,8 +63,8 @@ impl<D: Disk> Custody<D> {
         self.unstored.refused.insert(id, Refused { last: now, next_pass: now + pause, pause });
         self.unstored.passing = Some((key, now));
         self.index.insert(key, entry);
-        self.destinations.add(&entry, 0);
-        self.review_at(entry.expires);
+        self.count(key, &entry, 0);
+        self.reviews.ask(key, entry.expires);
         self.requeue(key);
         true
     }
@@ -98,7 +98,7 @@ impl<D: Disk> Custody<D> {
         if rests && now - since >= LONGEST_REST
             || self.index.with_fingerprint(entry.fingerprint).nth(1).is_some()
         {
-            self.discard(key);
+            self.apply_at(key, Move::End(Reason::GaveWay));
         }
     }
 }

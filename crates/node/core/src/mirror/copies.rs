@@ -3,7 +3,7 @@
 //! Within one run of a ward, what it lacks is finished. What it lacks in a later run may have been lost, so that is *owed*
 //! to it, and goes only once the ward has it on its disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -97,8 +97,6 @@ pub struct Copies {
     held: BTreeMap<NodeId, BTreeMap<Name, Copy>>,
     /// The run that each ward last wrote in.
     runs: BTreeMap<NodeId, Run>,
-    /// The wards whose last letter was of 0.5.0. That knows no labels, so each piece of a file stands for itself.
-    piecewise: BTreeSet<NodeId>,
     count: usize,
     /// For each ward: of second copies, and of spare ones.
     bytes: BTreeMap<NodeId, [u64; 2]>,
@@ -178,13 +176,23 @@ impl Copies {
         self.bytes.get(&ward).map_or(0, |bytes| bytes[usize::from(is_spare)])
     }
 
+    pub fn has_answers_by(&self, durable: Mark) -> bool {
+        self.answers.iter().any(|&(mark, ..)| mark <= durable)
+    }
+
     pub fn wards(&self) -> impl Iterator<Item = NodeId> {
         self.held.keys().copied()
     }
 
     /// Each item of which any piece is here, with the first of those.
     pub fn items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
-        let (all, mut last) = (self.held.get(&ward).into_iter().flatten(), None);
+        self.items_from(ward, None)
+    }
+
+    fn items_from(&self, ward: NodeId, first: Option<Item>) -> impl Iterator<Item = (Item, Copy)> {
+        let start = first.map_or(Bound::Unbounded, |item| Bound::Included((item, 0)));
+        let held = self.held.get(&ward).into_iter();
+        let (all, mut last) = (held.flat_map(move |held| held.range((start, Bound::Unbounded))), None);
         all.map(|(name, copy)| (name.0, *copy)).filter(move |&(item, _)| last.replace(item) != Some(item))
     }
 
@@ -192,13 +200,6 @@ impl Copies {
     pub fn shared_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
         let run = self.runs.get(&ward).copied();
         self.items(ward).filter(move |(_, copy)| Some(copy.run) == run)
-    }
-
-    /// The rows that stand for an item, to this ward.
-    pub fn rows_for(&self, ward: NodeId, item: Item) -> impl Iterator<Item = Name> + use<> {
-        let label = item.label().1;
-        (if self.piecewise.contains(&ward) { 0..item.pieces() } else { label..label.saturating_add(1) })
-            .map(move |row| (item, row))
     }
 
     /// Returns about how much room that will make.
@@ -223,7 +224,11 @@ impl Copies {
         let header = Header { ward, run, name, written: shelf.uptime };
         let mut record = postcard::to_extend(&header, vec![COPY_V1]).expect("a header always encodes");
         record.extend(row);
-        let is_stored = shelf.store.put(&record).is_ok_and(|key| self.replay(key, &record));
+        let put = |store: &mut Store<D>| store.put(&record);
+        // The ward says if "saved" waits for a roster. A second folder has no other mail whose sync it could share.
+        let can_wait = matches!(name.0, Item::Roster { .. }) && shelf.bundles.is_some();
+        let key = if can_wait { shelf.store.unhurried(put) } else { put(shelf.store) };
+        let is_stored = key.is_ok_and(|key| self.replay(key, &record));
         self.superseded.drain(..).for_each(|key| shelf.store.remove(key));
         is_stored
     }
@@ -340,12 +345,9 @@ impl Copies {
         now: Instant,
         shelf: &mut Shelf<D>,
         (ward, peer): (NodeId, &mut Peer<Name>),
-        ToHolder { run, message, has }: ToHolder,
+        ToHolder { run, message, has, is_awaited }: ToHolder,
         room: Room,
     ) {
-        let is_piecewise = has.is_none();
-        peer.takes_slices = !is_piecewise;
-        _ = if is_piecewise { self.piecewise.insert(ward) } else { self.piecewise.remove(&ward) };
         let has_restarted = self.runs.insert(ward, run) != Some(run);
         if has_restarted && self.take_up_lingering(shelf.store, ward) {
             peer.meet();
@@ -357,7 +359,7 @@ impl Copies {
                 item.names().for_each(|name| peer.note_change(name));
             }
         }
-        for (item, pieces) in has.into_iter().flatten() {
+        for (item, pieces) in has {
             self.hand_back((ward, peer), item, pieces);
         }
         for name @ (item, _) in heard.confirmed {
@@ -372,15 +374,25 @@ impl Copies {
             heard.rows.iter().any(|(name, row)| row.as_ref().is_some_and(|row| is_emergency(*name, row)));
         let (mut refused, mut has) = (Vec::new(), Vec::new());
         for (name @ (item, piece), row) in heard.rows {
-            let is_unknown = name > item.label() || is_piecewise && piece >= item.pieces();
-            if matches!(item, Item::Sent(_)) || is_unknown || item.pieces() == 0 {
+            if matches!(item, Item::Sent(_)) || name > item.label() || item.pieces() == 0 {
+                continue;
+            }
+            if let Item::Roll(_) = item {
+                let names =
+                    row.and_then(|row| postcard::from_bytes::<Vec<Item>>(&row).ok()).unwrap_or_default();
+                for item in names.into_iter().filter(|it| it.pieces() == 1) {
+                    match self.get_mut(ward, (item, 0)).filter(|copy| !copy.is_yielding) {
+                        Some(copy) => *copy = Copy { run, is_owed: false, was_sent_back: false, ..*copy },
+                        None => has.push((item, 0)),
+                    }
+                }
                 continue;
             }
             let Some(row) = row else {
                 self.note_lack(shelf.store, (ward, peer), run, item);
                 continue;
             };
-            if (is_piecewise || name == item.label()) && !self.renew(shelf.store, (ward, peer), run, item) {
+            if name == item.label() && !self.renew(shelf.store, (ward, peer), run, item) {
                 refused.push(item);
             } else if piece == item.pieces() {
                 self.complete_from_twin(shelf, room, (ward, run), item, &row);
@@ -389,11 +401,14 @@ impl Copies {
                 refused.push(item);
             }
         }
+        if is_awaited && heard.acknowledgement.is_some() {
+            shelf.store.hurry();
+        }
         if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
             self.answers.push((
                 shelf.store.mark(),
                 ward,
-                ToWard { message, refused, has: Some(has), is_crowded: false, is_urgent },
+                ToWard { message, refused, has, is_crowded: false, is_urgent },
             ));
         }
     }
@@ -481,9 +496,6 @@ impl Copies {
             return self.remove(store, ward, item);
         }
         self.pieces_mut(ward, item).for_each(|copy| copy.is_owed = true);
-        if self.piecewise.contains(&ward) && item.is_file() {
-            return item.names().for_each(|name| peer.note_change(name));
-        }
         rows::send_label(peer, item, if copy.is_emergency { Turn::Urgent } else { Turn::Usual });
     }
 
@@ -558,7 +570,7 @@ impl Copies {
         let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
         let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
         while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
-            let (refused, has) = (Vec::new(), Some(Vec::new()));
+            let (refused, has) = (Vec::new(), Vec::new());
             letters.push(ToWard { message, refused, has, is_crowded: false, is_urgent: false });
         }
         letters
@@ -574,13 +586,14 @@ struct View<'a, 'b, D> {
 
 impl<D: Disk> Table<Name> for View<'_, '_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
-        if self.copies.piecewise.contains(&self.ward) {
-            let held = self.copies.held.get(&self.ward).into_iter().flatten();
-            return held.map(|(&name, copy)| (name, copy.run.print())).collect();
-        }
+        self.prints_between(None, None)
+    }
+
+    fn prints_between(&self, from: Option<Name>, before: Option<Name>) -> Vec<(Name, u64)> {
         // A file that lacks a piece must differ from the ward's.
         let is_partial = |item: Item| item.is_file() && self.copies.progress(self.ward, item) < item.pieces();
-        let items = self.copies.items(self.ward);
+        let items = self.copies.items_from(self.ward, from.map(|it| it.0));
+        let items = items.take_while(|it| before.is_none_or(|before| it.0 <= before.0));
         items.map(|(item, copy)| (item.label(), copy.run.print() ^ u64::from(is_partial(item)))).collect()
     }
 
@@ -617,68 +630,7 @@ pub fn mirrored_bundles<D: Disk>(disk: D) -> Result<Vec<(NodeId, [u8; 4])>, Erro
 
 #[cfg(test)]
 mod tests {
-    use harbor_store::{Config, MemoryDisk};
-    use harbor_sync::Pace;
-    use rand::SeedableRng;
-
     use super::*;
-    use crate::mirror::ties::Ties;
-
-    /// A ward as 0.5.0 had it: it compares pieces, and knows no other row.
-    struct OldWard(Run, BTreeMap<Name, Bytes>);
-
-    impl Table<Name> for OldWard {
-        fn prints(&self) -> Vec<(Name, u64)> {
-            self.1.keys().map(|&name| (name, self.0.print())).collect()
-        }
-
-        fn value(&mut self, name: Name) -> Option<Bytes> {
-            self.1.get(&name).cloned()
-        }
-    }
-
-    /// The holder opens a meeting. Returns the rows that the ward was sent.
-    fn meet(copies: &mut Copies, store: &mut Store<MemoryDisk>, ward: &mut OldWard) -> Vec<Name> {
-        let (now, node, mut sent) = (Instant::ZERO, NodeId(0), Vec::new());
-        let [mut ours, mut theirs] = [1, 2].map(|run| rows::peer(run, Pace::LINK));
-        let room = Room { quota_bytes: 1 << 30, limit_bytes: 1 << 29, file_bytes: 1 << 29 };
-        ours.meet();
-        for _ in 0..20 {
-            if store.drive(0) {
-                store.disk_mut().begin_sync();
-                let is_synced = store.disk_mut().finish_sync();
-                store.handle_sync(0, is_synced);
-            }
-            let (mut shelf, mut answers) =
-                (Shelf { store, bundles: None, uptime: Duration::ZERO }, Vec::new());
-            for letter in copies.letters(now, &mut shelf, (node, &mut ours)) {
-                let heard = theirs.handle(now, letter.message, ward);
-                sent.extend(heard.rows.into_iter().filter_map(|(name, row)| row.and(Some(name))));
-                answers.extend(heard.acknowledgement);
-            }
-            answers.extend(std::iter::from_fn(|| theirs.poll_message(now, ward)));
-            for message in answers {
-                let letter = ToHolder { run: ward.0, message, has: None };
-                copies.hear(now, &mut shelf, (node, &mut ours), letter, room);
-            }
-        }
-        sent
-    }
-
-    #[test]
-    fn a_ward_of_0_5_0_has_its_files_kept_and_handed_back_in_pieces() {
-        let [first, second] = [1, 2].map(|seed| Ties::new(SeedableRng::seed_from_u64(seed)).run);
-        let file = Item::Roster { pieces: 3, id: postcard::from_bytes(&[7; 16]).unwrap() };
-        let mut ward = OldWard(first, file.names().map(|name| (name, vec![0; 100].into())).collect());
-        let (mut copies, config) = (Copies::default(), Config { quota_bytes: 1 << 30, seed: 1 });
-        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
-        meet(&mut copies, &mut store, &mut ward);
-        let written_bytes = store.stats().written_bytes;
-        meet(&mut copies, &mut store, &mut ward);
-        assert_eq!((copies.progress(NodeId(0), file), store.stats().written_bytes), (3, written_bytes));
-        let sent = meet(&mut copies, &mut store, &mut OldWard(second, BTreeMap::new()));
-        assert_eq!(sent, Vec::from_iter(file.names()));
-    }
 
     #[test]
     fn a_record_of_version_1_is_read() {

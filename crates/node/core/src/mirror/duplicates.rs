@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ties::Run;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Rank, Role, Tag, is_file};
+use crate::custody::{Entry, Place, Rank, Reason, Role, Tag, is_file};
 use crate::post::{self, Topic};
 
 /// Each question has both nodes read a whole file.
@@ -116,6 +116,14 @@ pub fn drive<D: Disk>(cx: &mut Context<D>, needs_copy: impl Fn(Tag, Rank) -> boo
 }
 
 impl Duplicates {
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.waiting.iter().chain(self.asked.values().map(|it| &it.handover)).map(|it| it.ticket)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.fresh.is_empty() && self.waiting.is_empty() && self.asked.is_empty() && self.promises.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.asked.values().map(|question| question.until).min()
     }
@@ -152,7 +160,7 @@ impl Duplicates {
             }
             (Answer::Kept, Some((key, entry))) => {
                 cx.tally.count("forwarded_by_name");
-                cx.custody.let_go(cx.now, key, &entry);
+                cx.custody.let_go(cx.now, key, &entry, Reason::Handed);
             }
             _ => self.send_whole(cx, handover),
         }

@@ -16,13 +16,16 @@ use super::rows::{self, Item, Name, ToHolder, ToWard};
 use super::ties::Run;
 use crate::apps::Deposits;
 use crate::context::Context;
-use crate::custody::{Claim, Rank};
+use crate::custody::{Claim, Move, Rank};
 use crate::post::{self, Topic};
 
 /// The silence after which emergencies go on, and then all else. By the last, no ward needs word of that any more.
 /// A needless copy of an emergency costs little. A ward that lives has vouched for itself long before the second.
 const SILENCES: [Duration; 3] =
     [Duration::from_secs(3), Duration::from_secs(60), Duration::from_secs(3 * 86_400)];
+/// A ward whose disk fails doesn't read it, and so finds no damage. After the first of these its copies may be the last, and
+/// go on as a silent ward's do. A disk that keeps failing and recovering has that done once in the second.
+const RESCUE_WAITS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(3600)];
 /// A ward may restart so fast that no link is seen to drop.
 const MEET_EVERY: Duration = Duration::from_secs(300);
 /// For what has found no room, or could not be read.
@@ -45,6 +48,8 @@ pub struct Guardian {
     takes_files_from: Instant,
     is_crowded: bool,
     wants_room_until: Instant,
+    /// A copy waits for its successor's sync, or a ward has begun or ceased to answer since its review.
+    is_unsettled: bool,
 }
 
 struct Ward {
@@ -54,6 +59,9 @@ struct Ward {
     link_changes: u64,
     /// While IP reaches it, and it takes nothing back.
     unanswered_since: Option<Instant>,
+    /// While it says that its disk fails: when its copies go on for that, and whether they have begun to.
+    rescue: Option<(Instant, bool)>,
+    next_rescue: Instant,
     /// The start of the silence that was last acted on, and how many of the [`SILENCES`] had passed.
     acted_on: Option<(Instant, usize)>,
     discharged_at: Option<Instant>,
@@ -71,12 +79,30 @@ struct Successor {
 impl Guardian {
     pub fn new(copies: Copies) -> Self {
         let (wards, next_clearing, takes_files_from, is_crowded, wants_room_until) = Default::default();
-        Self { copies, wards, next_clearing, takes_files_from, is_crowded, wants_room_until }
+        Self {
+            copies,
+            wards,
+            next_clearing,
+            takes_files_from,
+            is_crowded,
+            wants_room_until,
+            is_unsettled: false,
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         let of = |ward: &Ward| [ward.next_action, ward.peer.deadline().filter(|_| ward.is_reached)];
         self.wards.values().flat_map(of).flatten().min()
+    }
+
+    pub fn has_input<D: Disk>(&self, cx: &mut Context<D>) -> bool {
+        // The copies' limit falls as other mail comes.
+        let is_near_limit = self.copies.bytes() > limit_bytes(cx, &self.copies) / 10 * 9;
+        post::has_any(cx, Topic::ToMirror)
+            || self.is_crowded
+            || is_near_limit
+            || self.is_unsettled
+            || self.copies.has_answers_by(cx.custody.store_mut().durable())
     }
 
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
@@ -110,41 +136,39 @@ impl Guardian {
             }
         }
         cx.custody.set_copy_bytes(self.copies.bytes(), self.shared_bytes(false), self.shared_bytes(true));
+        cx.custody.drain_quota();
+        self.is_unsettled = self.wards.values().any(|ward| {
+            !ward.sent.is_empty()
+                || ward.unanswered_since.is_some() != (ward.is_reached && ward.peer.is_unanswered())
+        });
     }
 
-    /// Only what a ward in reach still has may go. Its record may be corrupt unnoticed, so it is first asked for the row
-    /// again, which makes it read that. Third copies go first, and in each rank files.
+    /// Only a spare copy that a ward in reach still has may go. Its record may be corrupt unnoticed, so it is first asked for
+    /// the row again, which makes it read that. "Saved" rests on the others, which stay until their ward takes them back.
     fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
         let (bytes, limit_bytes) = (self.copies.bytes(), limit_bytes(cx, &self.copies));
         if bytes <= limit_bytes
             || cx.now < self.next_clearing
+            || self.shared_bytes(true) == 0
             || !self.copies.can_give_way(cx.custody.store_mut())
         {
             return;
         }
         self.next_clearing = cx.now + TRY_AGAIN / 10;
-        let needed_bytes = cx.custody.bytes_wanted_for_emergencies();
-        if needed_bytes == 0 && self.shared_bytes(true) == 0 {
-            return;
-        }
         let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());
         let items = wards.flat_map(|(&node, _)| self.copies.shared_items(node).map(move |it| (it, node)));
-        let mut items = Vec::from_iter(items);
-        items.sort_by_key(|((item, copy), _)| (copy.is_spare(*item), copy.order_of_yielding(*item)));
+        let mut items = Vec::from_iter(items.filter(|((item, copy), _)| copy.is_spare(*item)));
+        items.sort_by_key(|((item, copy), _)| copy.order_of_yielding(*item));
         // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
         let (excess_bytes, mut freed_bytes) = (bytes - limit_bytes / 10 * 9, 0);
-        while let Some(((item, _), node)) = items.pop_if(|((item, copy), _)| {
-            freed_bytes < if copy.is_spare(*item) { excess_bytes } else { needed_bytes }
-        }) {
+        while let Some(((item, _), node)) = items.pop_if(|_| freed_bytes < excess_bytes) {
             cx.tally.drop("copy_gave_way");
             freed_bytes += self.copies.begin_yielding(node, item);
             if matches!(item, Item::Sent(_)) {
                 self.copies.remove(cx.custody.store_mut(), node, item);
             }
-            match (self.wards.get_mut(&node), self.copies.rows_for(node, item).next()) {
-                (Some(ward), Some(row)) if row != item.label() => ward.peer.note_change(row),
-                (Some(ward), _) => rows::send_label(&mut ward.peer, item, Turn::Usual),
-                (None, _) => {}
+            if let Some(ward) = self.wards.get_mut(&node) {
+                rows::send_label(&mut ward.peer, item, Turn::Usual);
             }
         }
     }
@@ -179,6 +203,8 @@ impl Ward {
             is_reached,
             next_meeting,
             link_changes: 0,
+            rescue: None,
+            next_rescue: Instant::ZERO,
             unanswered_since,
             acted_on,
             discharged_at,
@@ -189,7 +215,11 @@ impl Ward {
 
     /// Otherwise its copies here may be the last.
     fn is_sound(&self) -> bool {
-        self.is_reached && self.unanswered_since.is_none()
+        self.is_reached && self.unanswered_since.is_none() && self.rescued_from().is_none()
+    }
+
+    fn rescued_from(&self) -> Option<Instant> {
+        self.rescue.filter(|&(_, has_begun)| has_begun).map(|(from, _)| from)
     }
 
     fn review<D: Disk>(&mut self, cx: &mut Context<D>, node: NodeId, copies: &mut Copies) {
@@ -213,6 +243,11 @@ impl Ward {
         }
         let is_unanswered = self.is_reached && self.peer.is_unanswered();
         self.unanswered_since = is_unanswered.then(|| self.unanswered_since.unwrap_or(cx.now));
+        self.rescue = (self.is_reached && cx.routes.is_ailing(node)).then(|| {
+            let from = self.rescue.map_or(self.next_rescue.max(cx.now + RESCUE_WAITS[0]), |it| it.0);
+            (from, from <= cx.now)
+        });
+        self.next_rescue = self.rescued_from().map_or(self.next_rescue, |from| from + RESCUE_WAITS[1]);
         if was_sound && !self.is_sound() && copies.take_up_lingering(cx.custody.store_mut(), node) {
             self.peer.meet();
         }
@@ -238,7 +273,7 @@ impl Ward {
         let durable = cx.custody.store_mut().durable();
         for (item, Successor { run, .. }) in self.sent.extract_if(.., |_, it| it.mark <= durable) {
             copies.remove(cx.custody.store_mut(), node, item);
-            copies.rows_for(node, item).for_each(|row| self.peer.note_change(row));
+            self.peer.note_change(item.label());
             if let Item::Message { pieces: 1, tag } = item {
                 copies.put(&mut shelf(cx), node, run, (Item::Sent(tag), 0), &[]);
                 self.peer.note_change((Item::Sent(tag), 0));
@@ -255,10 +290,17 @@ impl Ward {
         }
         // It says no more after that, and knows nothing of what is left from its earlier runs.
         self.discharged_at = discharged.map(|_| self.discharged_at.unwrap_or(cx.now));
-        let Some(since) = cx.ties.silent_from(node).or(self.discharged_at).or(self.unanswered_since) else {
+        let Some(since) = cx
+            .ties
+            .silent_from(node)
+            .or(self.discharged_at)
+            .or(self.rescued_from())
+            .or(self.unanswered_since)
+        else {
             return self.next_action = None;
         };
         let passed = SILENCES.iter().filter(|&&silence| since + silence <= cx.now).count();
+        let passed = if self.rescued_from().is_some() { passed.max(2) } else { passed };
         let is_due = self.next_action.is_some_and(|due| due <= cx.now);
         if self.acted_on.replace((since, passed)) == Some((since, passed)) && !is_due {
             return;
@@ -268,7 +310,16 @@ impl Ward {
             silence < passed && !self.sent.contains_key(item)
         };
         let (mut pieces, mut again) = (0, None);
+        // Busy links that flap can lose every answer for a minute. A ward that they still reach, with a sound disk, has all
+        // that it had in its latest run.
+        let is_standing =
+            self.unanswered_since.is_some() && post::is_linked(cx, node) && !cx.routes.is_ailing(node);
+        let whole_run = cx.ties.run_of(node).filter(|_| is_standing);
         for (item, copy) in Vec::from_iter(copies.items(node).filter(is_ripe)) {
+            if Some(copy.run) == whole_run {
+                again = Some(cx.now + TRY_AGAIN);
+                continue;
+            }
             if pieces >= SLICE {
                 again = Some(cx.now);
                 break;
@@ -309,7 +360,9 @@ fn send_on<D: Disk>(
         (_, Err(Error::Disk(_))) => return Outcome::NotYet,
         (Item::Roster { .. }, Ok(pieces)) => {
             cx.ties.stand_in_for(ward);
-            deposits.take_in(cx.custody.store_mut(), &pieces.concat());
+            if !deposits.take_in(cx.custody.store_mut(), &pieces.concat()) {
+                return Outcome::NotYet;
+            }
         }
         (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
             let (rank, had_arrived) = (record.rank(), record.bundle.route.target == ward);
@@ -319,9 +372,10 @@ fn send_on<D: Disk>(
             let key = cx.take_over(record.bundle, rank);
             cx.custody.end_exchange();
             let Some(key) = key else { return Outcome::NotYet };
-            if had_arrived && (rank == Rank::Third || is_text_at_home) {
+            let is_untried = cx.custody.index.get(key).is_some_and(|entry| entry.tries == 0);
+            if is_untried && had_arrived && (rank == Rank::Third || is_text_at_home) {
                 // It has made its journey once, so the operator is not told that it is stuck, and a text yields on its way back.
-                cx.custody.index.update(key, |entry| entry.tries = entry.tries.max(1));
+                cx.custody.apply_at(key, Move::Tries(1));
             }
             cx.tally.count("sent_for_ward");
             return Outcome::InCustody(key);

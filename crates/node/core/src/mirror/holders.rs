@@ -4,6 +4,7 @@
 //! new ones. A copy leaves one that is crowded or not sound only once another has it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::discriminant;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use harbor_store::Disk;
 use harbor_sync::{Peer, Table, Turn};
 
 use super::returns::Returns;
+use super::rolls::Rolls;
 use super::rows::{self, Item, Label, Name, PIECE_BYTES};
 use super::ties::Run;
 use crate::apps::{Apps, DepositId, Edition};
@@ -39,7 +41,7 @@ impl Original {
             Item::Message { tag, .. } => Some(Self::Message(tag)),
             Item::Roster { id, .. } => Some(Self::Roster(id)),
             Item::Call { edition, .. } => Some(Self::Call(edition)),
-            Item::Sent(_) => None,
+            Item::Sent(_) | Item::Roll(_) => None,
         }
     }
 
@@ -91,8 +93,8 @@ pub struct Holder {
     /// By rank.
     bytes: [u64; 2],
     pub is_reached: bool,
-    /// Otherwise it runs 0.5.0, and each piece of a file stands for itself.
-    pub knows_labels: bool,
+    /// What it had been given before it was last out of reach, until it has confirmed that or the two have compared tables.
+    in_doubt: BTreeSet<Original>,
     /// It has been given some, or has yet to hear that the last is finished.
     pub may_hold_messages: bool,
     /// The files that it is not known to have whole.
@@ -104,6 +106,7 @@ pub struct Holder {
     pub is_crowded: bool,
     /// Each has its own, as two may hand back one file at once.
     pub returns: Returns,
+    pub rolls: Rolls,
 }
 
 impl Holder {
@@ -118,14 +121,31 @@ impl Holder {
             urgent: VecDeque::new(),
             bytes,
             is_reached: true,
-            knows_labels: true,
+            in_doubt: BTreeSet::new(),
             may_hold_messages: false,
             unfinished,
             refused,
             slow_until,
             is_crowded: false,
             returns: Returns::default(),
+            rolls: Rolls::default(),
         }
+    }
+
+    /// It is back in reach, and may have missed or lost anything.
+    pub fn meet_anew(&mut self, peer: Peer<Name>) {
+        (self.peer, self.in_doubt) = (peer, self.given.keys().copied().collect());
+        self.unheard.clear();
+        self.rolls.abandon();
+    }
+
+    /// True if the comparison has just ended, and left anything in doubt until now.
+    pub fn end_doubts(&mut self) -> bool {
+        self.peer.is_idle() && !std::mem::take(&mut self.in_doubt).is_empty()
+    }
+
+    pub fn is_known_to_have(&self, original: Original) -> bool {
+        self.is_reached && self.has(original) && !self.in_doubt.contains(&original)
     }
 
     pub fn has_room<D: Disk>(&self, cx: &Context<D>, node: NodeId, original: Original, bytes: u32) -> bool {
@@ -147,20 +167,24 @@ impl Holder {
     }
 
     pub fn give(&mut self, original: Original, rank: Rank, bytes: u32, turn: Turn) {
-        if self.given.insert(original, bytes).is_none() {
-            self.thirds.extend((rank == Rank::Third).then_some(original));
-            self.bytes[rank as usize] += u64::from(bytes);
-        }
+        self.count_as_given(original, rank, bytes);
         let item = original.item(bytes);
         self.send_label(item, turn);
         self.note_progress(item, 0);
     }
 
+    /// Its row or a roll must follow.
+    pub fn count_as_given(&mut self, original: Original, rank: Rank, bytes: u32) {
+        if self.given.insert(original, bytes).is_none() {
+            self.thirds.extend((rank == Rank::Third).then_some(original));
+            self.bytes[rank as usize] += u64::from(bytes);
+        }
+    }
+
     /// For an item that the holder asks about, as when it has to make room.
-    pub fn give_again(&mut self, name @ (item, _): Name, turn: Turn) {
-        let name = if self.knows_labels { item.label() } else { name };
-        if self.is_given(item) && !self.peer.owes(name) {
-            if name == item.label() { self.send_label(item, turn) } else { self.peer.note_change(name) }
+    pub fn give_again(&mut self, item: Item, turn: Turn) {
+        if self.is_given(item) && !self.peer.owes(item.label()) {
+            self.send_label(item, turn)
         }
     }
 
@@ -189,7 +213,10 @@ impl Holder {
         let is_whole = self.is_given(item) && !self.owes_item(item);
         if is_whole {
             self.unfinished.remove(&item);
-            Original::of(item).inspect(|original| _ = self.maybe_there.remove(original));
+            if let Some(original) = Original::of(item) {
+                self.maybe_there.remove(&original);
+                self.in_doubt.remove(&original);
+            }
         }
         is_whole
     }
@@ -204,7 +231,7 @@ impl Holder {
         self.unfinished.remove(&item);
         if item.is_file() {
             item.names().for_each(|name| self.peer.withdraw(name));
-            self.peer.note_change_in(Turn::Late, if self.knows_labels { item.label() } else { (item, 0) });
+            self.peer.note_change_in(Turn::Late, item.label());
         } else {
             self.peer.note_change(item.label());
         }
@@ -250,12 +277,13 @@ impl Holder {
     }
 
     pub fn has(&self, original: Original) -> bool {
-        self.given.get(&original).is_some_and(|&bytes| !self.unfinished.contains(&original.item(bytes)))
-            && !self.owes(original)
+        let item = self.given.get(&original).map(|&bytes| original.item(bytes));
+        item.is_some_and(|item| !self.unfinished.contains(&item) && !self.owes_item(item))
     }
 
     fn owes_item(&self, item: Item) -> bool {
         (0..=item.label().1).rev().any(|row| self.peer.owes((item, row)))
+            || Original::of(item).is_some_and(|it| self.rolls.contains(it))
     }
 
     pub fn owes_emergency(&mut self) -> bool {
@@ -286,8 +314,8 @@ fn is_given(given: &BTreeMap<Original, u32>, item: Item) -> bool {
 pub struct View<'a, D> {
     pub now: Instant,
     pub run: Run,
-    pub knows_labels: bool,
     pub given: &'a BTreeMap<Original, u32>,
+    pub rolls: &'a Rolls,
     pub custody: &'a mut Custody<D>,
     pub apps: &'a Apps,
     /// The file that was read last, so that each piece doesn't read all of it.
@@ -322,15 +350,25 @@ impl<D: Disk> View<'_, D> {
 
 impl<D: Disk> Table<Name> for View<'_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
-        let items = self.given.iter().map(|(original, &bytes)| original.item(bytes));
-        let printed = |name| (name, self.run.print());
-        match self.knows_labels {
-            true => items.map(Item::label).map(printed).collect(),
-            false => items.flat_map(Item::names).map(printed).collect(),
-        }
+        self.prints_between(None, None)
+    }
+
+    fn prints_between(&self, from: Option<Name>, before: Option<Name>) -> Vec<(Name, u64)> {
+        // Items of one kind and length are in the order of their originals.
+        let is_alike =
+            |[a, b]: &[Item; 2]| discriminant(a) == discriminant(b) && a.pieces() == b.pieces() && a <= b;
+        let ends = from.zip(before).map(|(from, before)| [from.0, before.0]).filter(is_alike);
+        let rows = match ends.map(|ends| ends.map(Original::of)) {
+            Some([Some(first), Some(last)]) => self.given.range(first..=last),
+            _ => self.given.range(..),
+        };
+        rows.map(|(original, &bytes)| (original.item(bytes).label(), self.run.print())).collect()
     }
 
     fn value(&mut self, (item, piece): Name) -> Option<Bytes> {
+        if let Item::Roll(number) = item {
+            return self.rolls.row(number, |item| is_given(self.given, item));
+        }
         let original = Original::of(item).filter(|_| is_given(self.given, item))?;
         if piece == item.pieces() {
             return self.label(original);

@@ -1,11 +1,11 @@
-//! The ward's side: each exposed message and each roster is given to a holder, and "saved" waits a moment for that.
+//! The ward's side: each exposed message and each roster is given to a holder.
 //! Calls are given to the second folder while there is no mirror.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{BundleId, Instant, Lane};
+use harbor_bundle::{Instant, Lane};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key, Mark};
@@ -13,50 +13,53 @@ use harbor_sync::{Message, Pace, Turn};
 
 use super::duplicates;
 use super::holders::{Holder, Original, SHUNNING, View, is_far};
+use super::lists::{Lists, SLOW_WAITS};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
+use super::rolls;
 use super::rows::{Item, MOST_ITEMS, Name, Progress, ToHolder, ToWard, new_peer};
+use super::saved::{self, Saved};
 use super::scrub::Scrub;
 use super::ties;
-use crate::apps::{AppId, Apps};
+use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Rank, Release, Tag, is_file};
+use crate::custody::{Entry, Place, Rank, Release, Tag, is_file};
 use crate::post::{self, Topic};
 use crate::transit::journey;
 
-/// The longest that "saved" waits for a second disk.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// A text and a file that are leaving by IP, or being delivered, get no copy if that is over by then. No "saved" waits for a
 /// third copy, so that has as long as a file.
 const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
-
-/// An app deposits its roster anew as it writes, and on a slow way the next text's copy would wait behind that. So there
-/// rosters' changes wait for the first of these after the last text, and at most for the second.
-const ROSTER_WAITS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
-/// There they also wait after a roster's own copy, so that one app's changes take about 1 kbit/s.
-const ROSTER_TIME_A_BYTE: Duration = Duration::from_millis(8);
 
 /// A sound holder has heard of a release by then.
 const HEARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Mirroring {
-    holders: BTreeMap<NodeId, Holder>,
+    pub(super) holders: BTreeMap<NodeId, Holder>,
     /// Those that are in reach and answer, best first.
-    sound: Vec<NodeId>,
+    pub(super) sound: Vec<NodeId>,
+    /// One has begun or ceased to answer since those were listed.
+    has_other_sound: bool,
     /// Messages that may soon need no copy, and the ends of such respites.
     respited: BTreeSet<Tag>,
     leaving: BTreeSet<(Instant, Tag)>,
     /// When all that has no sound holder is next looked for.
     next_search: Option<Instant>,
-    /// While rosters' changes wait: until when, and at the latest.
-    rosters_wait: Option<[Instant; 2]>,
+    pub(super) lists: Lists,
     link_changes: u64,
     next_meeting: Option<Instant>,
-    /// What is on this disk, by when its app is told at the latest.
-    unsaid: VecDeque<(Instant, AppId, BundleId)>,
-    /// When the next of those has waited for half of that time.
-    next_stand_in: Option<Instant>,
+    pub(super) saved: Saved,
+    /// When another node last wrote, and whether a copy has gone unanswered since.
+    pub(super) last_heard: Instant,
+    pub(super) is_mirror_silent: bool,
+    /// The best holder is another node, by a way that can answer a text in time.
+    pub(super) is_mirror_near: bool,
+    /// This node's disk was failing at the last turn.
+    was_failing: bool,
+    has_started: bool,
+    /// False while all that lacks a holder is being given one, which no app waits for.
+    has_searched: bool,
     /// Acknowledgements of what has come back, which wait for the disk.
     acknowledgements: Vec<(Mark, NodeId, Message<Name>, Progress)>,
     /// Releases that a holder has yet to hear of, by when they are written down.
@@ -76,13 +79,38 @@ pub struct FolderPost {
 }
 
 impl Mirroring {
-    /// Call it after each turn of routing and delivery.
+    pub fn has_input<D: Disk>(&self, cx: &mut Context<D>, apps: &Apps) -> bool {
+        let durable = cx.custody.store_mut().durable();
+        cx.custody.has_exposure_changes()
+            || self.saved.is_stirred()
+            || post::has_any(cx, Topic::FromMirror)
+            || post::has_any(cx, Topic::Files)
+            || cx.custody.has_releases()
+            || apps.deposits.has_changes()
+            || apps.desks.has_changes()
+            || self.folder.as_ref().is_some_and(|folder| !folder.incoming.is_empty())
+            || self.acknowledgements.iter().any(|&(mark, ..)| mark <= durable)
+            || !cx.duplicates.is_idle()
+            || self.has_other_sound
+            // One whose letter has come from out of reach was taken to be in it.
+            || self.holders.iter().any(|(&node, it)| it.is_reached != cx.routes.reaches(node))
+    }
+
+    /// Call it after routing and delivery.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
         self.folder_opened = self.folder_opened.or(self.folder.as_ref().map(|_| cx.now));
+        if !std::mem::replace(&mut self.has_started, true) {
+            Vec::from_iter(cx.custody.all_exposed()).into_iter().for_each(|tag| self.note_change(cx, tag));
+        }
+        if std::mem::replace(&mut self.was_failing, cx.custody.store_stats().failing) != self.was_failing {
+            self.saved.stir_all();
+        }
         self.review_holders(cx);
         if self.next_search.take_if(|due| *due <= cx.now).is_some() {
+            self.has_searched = false;
             self.search(cx, apps);
         }
+        self.has_searched = true;
         let mut letters = post::take(cx, Topic::FromMirror);
         letters.retain(|&(node, _)| node != cx.me);
         let from_folder = self.folder.iter_mut().flat_map(|folder| folder.incoming.drain(..));
@@ -100,7 +128,14 @@ impl Mirroring {
             }
             Rank::Third => self.is_awaited(tag),
         });
+        self.tell_apps(cx, apps);
+        apps.requests.pacing.has_quick_mirror = self.is_mirror_near && !self.is_mirror_silent;
+        apps.digests.is_calling_rolls =
+            self.sound.iter().any(|node| self.holders[node].peer.puts_meeting_off);
         self.write(cx, apps);
+        let answers = |node: &NodeId| self.holders.get(node).is_none_or(|it| !it.peer.is_unanswered());
+        let candidates = cx.ties.candidates().iter().chain(self.folder.as_ref().map(|_| &me));
+        self.has_other_sound = !candidates.filter(|node| answers(node)).eq(&self.sound);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -109,80 +144,22 @@ impl Mirroring {
             self.leaving.first().map(|it| it.0),
             self.next_search,
             self.next_meeting,
-            self.rosters_wait.map(|[until, latest]| until.min(latest)),
-            self.next_stand_in,
+            self.lists.deadline(),
             self.unheard.front().map(|it| it.0),
-            self.unsaid.front().map(|it| it.0),
+            self.saved.deadline(),
         ];
         peers.chain(timers.into_iter().flatten()).min()
     }
 
-    /// A message is durable here.
-    pub fn note_saved(&mut self, now: Instant, app: AppId, id: BundleId) {
-        self.unsaid.push_back((now + PATIENCE, app, id));
-    }
-
-    /// The messages whose apps may now be told so.
-    pub fn take_saved<D: Disk>(&mut self, cx: &mut Context<D>) -> Vec<(AppId, BundleId)> {
-        let (mut unsaid, mut saved) = (std::mem::take(&mut self.unsaid), Vec::new());
-        self.next_stand_in = None;
-        unsaid.retain(|&(due, app, id)| {
-            let awaited = cx.custody.exposed_copies(Fingerprint::of(id)).find(|&tag| self.is_awaited(tag));
-            match awaited {
-                Some(tag) if cx.now < due => {
-                    self.stand_in(cx, tag, (due - cx.now).saturating_sub(PATIENCE / 2));
-                    return true;
-                }
-                Some(tag) => self.note_delay(cx, tag),
-                None => {}
-            }
-            saved.push((app, id));
-            false
-        });
-        unsaid.shrink_to(2 * unsaid.len().max(64));
-        self.unsaid = unsaid;
-        saved
-    }
-
-    /// A mirror that is late may be cut off, which takes seconds to show. So after this wait the text goes to the second
-    /// folder too, and by each other link that leads to a holder, unless the mirror's way is slow enough to explain it.
-    fn stand_in<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, wait: Duration) {
-        let original = Original::Message(tag);
-        let given = |node: &NodeId| Some((*node, *self.holders[node].given.get(&original)?));
-        let Some((late, bytes)) = self.sound.iter().find_map(given) else { return };
-        if is_file(bytes.into()) || self.sound.len() == 1 {
-            return;
-        }
-        if !wait.is_zero() {
-            self.next_stand_in.get_or_insert(cx.now + wait);
-            return;
-        }
-        let way = cx.routes.own_way(late).filter(|way| {
-            2 * way.delay + Duration::from_secs_f64(f64::from(bytes) / way.bytes_per_s as f64) < PATIENCE / 4
-        });
-        let mut tried = Vec::from_iter(way.map(|way| way.neighbour));
-        for node in self.sound.clone() {
-            let first = cx.routes.own_way(node).map(|way| way.neighbour);
-            let is_apart = node == cx.me || way.is_some() && first.is_some_and(|it| !tried.contains(&it));
-            if is_apart && self.holders[&node].has_room(cx, node, original, bytes) {
-                tried.extend(first);
-                self.give(cx, node, original, bytes);
-            }
-        }
-    }
-
-    fn is_awaited(&self, tag: Tag) -> bool {
+    pub(super) fn is_awaited(&self, tag: Tag) -> bool {
         let is_owed = |node| self.holders[node].owes(Original::Message(tag));
         self.sound.iter().any(is_owed) || !self.sound.is_empty() && self.respited.contains(&tag)
     }
 
-    fn note_delay<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag) {
-        cx.tally.count("saved_before_mirrored");
-        let original = Original::Message(tag);
-        for holder in self.holders.values_mut().filter(|holder| holder.owes(original)) {
-            if !is_file(holder.given[&original].into()) {
-                holder.slow_until = cx.now + SHUNNING;
-            }
+    fn note_change<D: Disk>(&mut self, cx: &Context<D>, tag: Tag) {
+        self.saved.stir(tag);
+        if let Some(entry) = cx.custody.exposed(tag) {
+            self.saved.note_exposed(tag, &entry, cx.custody.rank(tag.key()));
         }
     }
 
@@ -192,13 +169,17 @@ impl Mirroring {
 
     fn review_holders<D: Disk>(&mut self, cx: &mut Context<D>) {
         for (&node, holder) in &mut self.holders {
-            if !std::mem::replace(&mut holder.is_reached, cx.routes.reaches(node)) && holder.is_reached {
-                holder.peer = new_peer(cx, node, !holder.given.is_empty());
-                holder.unheard.clear();
+            if std::mem::replace(&mut holder.is_reached, cx.routes.reaches(node)) != holder.is_reached {
+                self.saved.stir_all();
+                self.lists.is_in_doubt = true;
+                if holder.is_reached {
+                    holder.meet_anew(new_peer(cx, node, !holder.given.is_empty()));
+                }
             }
         }
         // A holder may lose its disk and be back so fast that it is never seen out of reach.
         if std::mem::replace(&mut self.link_changes, cx.routes.link_changes()) != self.link_changes {
+            self.saved.stir_all();
             self.next_meeting.get_or_insert(cx.now + LINKS_WAIT);
             for (&node, holder) in &mut self.holders {
                 if holder.is_reached && node != cx.me {
@@ -225,7 +206,9 @@ impl Mirroring {
             self.search_by(
                 cx.now + if sound == [cx.me] && may_link(cx) { LINKS_WAIT } else { Duration::ZERO },
             );
+            self.is_mirror_near = sound.first().is_some_and(|&node| saved::is_near(cx, node));
             self.sound = sound;
+            self.saved.stir_all();
         }
     }
 
@@ -251,13 +234,50 @@ impl Mirroring {
             let alike = &mut by_rank[original.rank(cx.custody) as usize];
             alike.extend((alike.len() <= MOST_ITEMS).then_some(original));
         }
-        for original in by_rank.into_iter().flatten() {
-            self.place(cx, apps, original);
+        let mut wanting = by_rank.concat();
+        if !std::mem::replace(&mut self.holder(cx, best).rolls.have_begun, true)
+            && wanting.len() >= rolls::FEWEST_NAMES
+        {
+            wanting = self.call_rolls(cx, apps, best, wanting);
         }
+        wanting.into_iter().for_each(|original| self.place(cx, apps, original));
+    }
+
+    /// Returns those that are not on them: all but waiting texts and short pieces of rosters.
+    fn call_rolls<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &Apps,
+        node: NodeId,
+        mut wanting: Vec<Original>,
+    ) -> Vec<Original> {
+        let (pace, mut names) = (if node == cx.me { Pace::LINK } else { post::pace(cx, node) }, Vec::new());
+        let Some(holder) = self.holders.get_mut(&node) else { return wanting };
+        wanting.retain(|&original| {
+            let can_wait = match original {
+                Original::Message(tag) => {
+                    !self.respited.contains(&tag)
+                        && cx.custody.exposed(tag).is_some_and(|it| !it.marks.is_emergency())
+                }
+                Original::Roster(_) => true,
+                Original::Call(_) => false,
+            };
+            let fits =
+                |&bytes: &u32| !original.item(bytes).is_file() && holder.has_room(cx, node, original, bytes);
+            let Some(bytes) = original.bytes(cx.custody, apps).filter(|bytes| can_wait && fits(bytes)) else {
+                return true;
+            };
+            holder.count_as_given(original, original.rank(cx.custody), bytes);
+            names.push((original, original.item(bytes)));
+            false
+        });
+        holder.rolls.begin(&mut holder.peer, pace, names);
+        wanting
     }
 
     fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
         for tag in cx.custody.take_exposure_changes() {
+            self.note_change(cx, tag);
             match cx.custody.exposed(tag).filter(|entry| is_leaving(cx, tag, entry)) {
                 Some(entry) => self.put_off(cx, tag, &entry),
                 None => self.place(cx, apps, Original::Message(tag)),
@@ -272,18 +292,18 @@ impl Mirroring {
         if self.respited.is_empty() {
             self.leaving.clear();
         }
-        self.rosters_wait.take_if(|&mut [until, latest]| until.min(latest) <= cx.now);
-        if self.rosters_wait.is_none() {
-            apps.deposits
-                .take_changes()
-                .into_iter()
-                .for_each(|id| self.place(cx, apps, Original::Roster(id)));
+        self.drive_lists(cx, apps);
+        for id in apps.deposits.take_changes() {
+            self.place(cx, apps, Original::Roster(id));
         }
         apps.desks.take_changes().into_iter().for_each(|it| self.place(cx, apps, Original::Call(it)));
     }
 
     fn review_releases<D: Disk>(&mut self, cx: &mut Context<D>) {
-        self.unheard.extend(cx.custody.take_releases().into_iter().map(|it| (cx.now + HEARING, it)));
+        for release in cx.custody.take_releases() {
+            self.saved.stir(release.tag);
+            self.unheard.push_back((cx.now + HEARING, release));
+        }
         while let Some(&(due, release)) = self.unheard.front() {
             let is_unheard =
                 self.holders.values().any(|it| it.unheard.contains(&Original::Message(release.tag)));
@@ -309,9 +329,11 @@ impl Mirroring {
     }
 
     /// Gives it to the best holder with room, or takes it back from all if it needs a copy no more.
-    fn place<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps, original: Original) {
-        if let Original::Message(tag) = original {
-            self.respited.remove(&tag);
+    pub(super) fn place<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps, original: Original) {
+        if let Original::Message(tag) = original
+            && self.respited.remove(&tag)
+        {
+            self.saved.stir(tag);
         }
         let Some(bytes) = original.bytes(cx.custody, apps) else {
             return self.holders.values_mut().for_each(|holder| holder.take_back(original));
@@ -336,6 +358,11 @@ impl Mirroring {
             )
         });
         if let Some(&best) = choices.first() {
+            if matches!(original, Original::Roster(id) if apps.deposits.page_of(id).is_some())
+                && !self.holders[&best].given.contains_key(&original)
+            {
+                self.lists.note_given(cx, best, bytes);
+            }
             self.give(cx, best, original, bytes);
             let holder = &self.holders[&best];
             if is_file(bytes.into())
@@ -359,7 +386,13 @@ impl Mirroring {
         }
     }
 
-    fn give<D: Disk>(&mut self, cx: &mut Context<D>, node: NodeId, original: Original, bytes: u32) {
+    pub(super) fn give<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        node: NodeId,
+        original: Original,
+        bytes: u32,
+    ) {
         if self.holders[&node].given.contains_key(&original) {
             return;
         }
@@ -370,42 +403,49 @@ impl Mirroring {
             return self.put_off(cx, tag, &entry);
         }
         let turn = turn(cx, Some(original), node);
-        let wait = match original {
-            Original::Roster(_) => Some(ROSTER_TIME_A_BYTE * bytes),
-            _ => matches!(turn, Turn::Urgent | Turn::Early).then_some(ROSTER_WAITS[0]),
-        };
-        if let Some(wait) = wait.filter(|_| node != cx.me && post::pace(cx, node) != Pace::LINK) {
-            let [until, latest] = self.rosters_wait.unwrap_or([cx.now, cx.now + ROSTER_WAITS[1]]);
-            self.rosters_wait = Some([until.max(cx.now + wait), latest]);
+        if matches!(turn, Turn::Urgent | Turn::Early) {
+            self.lists.give_by(cx.now);
+            self.lists.hold_back(cx, node, SLOW_WAITS[0]);
         }
+        // A page keeps up with the texts that it lists.
+        let is_page = matches!(original, Original::Roster(_)) && self.is_mirror_near && self.has_searched;
+        let turn = if is_page { Turn::Early } else { turn };
         self.holder(cx, node).give(original, original.rank(cx.custody), bytes, turn);
     }
 
     fn hear<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, node: NodeId, letter: ToWard) {
         let (now, run) = (cx.now, cx.ties.run);
+        if node != cx.me {
+            (self.last_heard, self.is_mirror_silent) = (now, false);
+        }
         let holder = self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)));
-        let knows_labels = letter.has.is_some();
-        (holder.knows_labels, holder.peer.takes_slices) = (knows_labels, knows_labels);
         let was_crowded = std::mem::replace(&mut holder.is_crowded, letter.is_crowded);
         let view = View {
             now,
             run,
-            knows_labels,
             given: &holder.given,
+            rolls: &holder.rolls,
             custody: cx.custody,
             apps,
             file: &mut self.file,
         };
-        let heard = holder.peer.handle(now, letter.message, &view);
+        let mut heard = holder.peer.handle(now, letter.message, &view);
         letter.refused.iter().for_each(|&item| holder.note_refusal(cx, item));
-        letter.has.iter().flatten().for_each(|&(item, pieces)| holder.note_progress(item, pieces));
+        for &(item, pieces) in &letter.has {
+            match item.is_file() {
+                true => holder.note_progress(item, pieces),
+                false => holder.give_again(item, turn(cx, Original::of(item), node)),
+            }
+        }
+        holder.rolls.expand(&mut holder.peer, &mut heard.confirmed, &holder.unheard);
 
         let (mut is_stored, mut mark, mut has) = (true, Mark::default(), Vec::new());
         for (name, row) in heard.rows {
             match (name.0, row) {
-                (_, None) => holder.give_again(name, turn(cx, Original::of(name.0), node)),
+                (_, None) => holder.give_again(name.0, turn(cx, Original::of(name.0), node)),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
                 (Item::Call { .. }, _) if node != cx.me => {}
+                (Item::Roll(_), _) => {}
                 // The holder is about to hand a file back. If that is here, its copy may as well stay.
                 (item, Some(_)) if name.1 == item.pieces() => {
                     if let Some(original) = Original::of(item)
@@ -436,20 +476,30 @@ impl Mirroring {
             }
         }
         self.acknowledgements
-            .extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it, Some(has))));
+            .extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it, has)));
 
         for original in heard.confirmed.iter().filter_map(|name| Original::of(name.0)) {
             holder.unheard.remove(&original);
+            if let Original::Message(tag) = original {
+                self.saved.stir(tag);
+            }
         }
         let whole = heard.confirmed.into_iter().filter(|&(item, _)| holder.note_confirmed(item));
-        let safe = whole.filter_map(|(item, _)| Original::of(item));
+        let safe = Vec::from_iter(whole.filter_map(|(item, _)| Original::of(item)));
         // A node that is cut off may outlive this machine, which the second folder would not.
-        for original in Vec::from_iter(safe.filter(|_| node != cx.me && self.sound.contains(&node))) {
+        for &original in safe.iter().filter(|_| node != cx.me && self.sound.contains(&node)) {
             let others = self.holders.iter_mut().filter(|(other, _)| **other != node);
             others.for_each(|(_, other)| other.take_back(original));
         }
+        for original in safe {
+            if let Original::Roster(id) = original {
+                self.note_piece_copied(cx, apps, id);
+            }
+        }
         if !letter.refused.is_empty() {
+            self.lists.is_in_doubt |= letter.refused.iter().any(|item| matches!(item, Item::Roster { .. }));
             cx.tally.count("mirror_was_full");
+            self.saved.stir_all();
         }
         if !letter.refused.is_empty() || letter.is_crowded != was_crowded {
             self.search_by(now);
@@ -462,18 +512,15 @@ impl Mirroring {
         for (&node, holder) in &mut self.holders {
             if holder.is_reached {
                 let (given, file) = (&holder.given, &mut self.file);
-                let mut view = View {
-                    now,
-                    run,
-                    knows_labels: holder.knows_labels,
-                    given,
-                    custody: cx.custody,
-                    apps,
-                    file,
-                };
+                let mut view =
+                    View { now, run, given, rolls: &holder.rolls, custody: cx.custody, apps, file };
                 letters.extend(std::iter::from_fn(|| {
-                    Some((node, holder.peer.poll_message(now, &mut view)?, Some(Vec::new())))
+                    Some((node, holder.peer.poll_message(now, &mut view)?, Vec::new()))
                 }));
+            }
+            if holder.end_doubts() {
+                self.lists.is_in_doubt = true;
+                self.saved.stir_all();
             }
             holder.may_hold_messages = holder.has_messages()
                 || holder.may_hold_messages && holder.is_reached && !holder.peer.is_idle();
@@ -492,7 +539,7 @@ impl Mirroring {
         let takes_none = |it: &Holder| !it.is_reached || it.peer.is_idle() || it.peer.is_unanswered();
         self.file.take_if(|_| self.holders.values().all(takes_none));
         for (node, message, has) in letters {
-            let letter = ToHolder { run: cx.ties.run, message, has };
+            let letter = ToHolder { run: cx.ties.run, message, has, is_awaited: self.saved.is_waiting() };
             let is_urgent = self.holder(cx, node).owes_emergency();
             match &mut self.folder {
                 Some(folder) if node == cx.me => {

@@ -4,7 +4,10 @@
 //! | --- | --- |
 //! | `ties` | Which node is the mirror, and whether a ward is alive |
 //! | `rows` | What the two keep alike |
-//! | `mirroring` | The ward's side: which of its `holders` gets each message, what comes back (`returns`), and when to say "saved" |
+//! | `mirroring` | The ward's side: which of its `holders` gets each message, and what comes back (`returns`) |
+//! | `rolls` | What a ward that has started says in place of sending all again |
+//! | `saved` | When an app is told "saved", and on how many machines |
+//! | `lists` | The copies of apps' lists of their messages, which that count includes |
 //! | `queued` | Mail that waits for the radio |
 //! | `copies` | The holder's side: inert records, what it answers, and what is `lingering` on a disk that fails |
 //! | `guardian` | A node as a holder, which sends the copies on when their ward has gone |
@@ -18,10 +21,13 @@ mod folder;
 mod guardian;
 mod holders;
 mod lingering;
+mod lists;
 mod mirroring;
 mod queued;
 mod returns;
+mod rolls;
 mod rows;
+mod saved;
 mod scrub;
 pub mod ties;
 

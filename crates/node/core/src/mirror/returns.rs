@@ -8,7 +8,7 @@ use harbor_store::Disk;
 use super::rows::{self, Item, Name, PIECE_BYTES};
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Course, Place, Record, Role, Stage, Tag, is_file};
+use crate::custody::{Course, Move, Place, Record, Role, Stage, Tag, is_file};
 
 /// Room for two of the largest files. They come one after another.
 const MOST_PIECES: usize = (24 << 20) / PIECE_BYTES;
@@ -52,7 +52,7 @@ impl Returns {
                 true
             }
             _ => {
-                apps.deposits.take_in(cx.custody.store_mut(), &pieces.concat());
+                _ = apps.deposits.take_in(cx.custody.store_mut(), &pieces.concat());
                 true
             }
         };
@@ -106,7 +106,7 @@ pub fn note_sent<D: Disk>(cx: &mut Context<D>, tag: Tag) {
         cx.tally.count("sent_by_mirror");
         cx.custody.await_receipt(cx.now, tag.key(), &entry);
         if !entry.lane.is_urgent() {
-            cx.custody.index.update(tag.key(), |entry| entry.tries = entry.tries.max(TRIES_AFTER_MIRROR));
+            cx.custody.apply(tag, Move::Tries(entry.tries.max(TRIES_AFTER_MIRROR)));
         }
     }
 }

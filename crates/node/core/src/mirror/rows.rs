@@ -1,7 +1,7 @@
 //! The table that a ward and a holder keep alike, and their letters.
 //!
 //! A row is a piece of a record as the ward's store has it. A file also has a short row, its *label*, which stands for all of its
-//! pieces. A text is its own label. Only labels are compared, and their print is the ward's run, so each run sends them again.
+//! pieces. A text is its own label. Only labels are compared, and their print is the ward's run, so each run names them again.
 
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub enum Item {
         pieces: u16,
         edition: Edition,
     },
+    /// Some names of [a roll](super::rolls). It is never stored.
+    Roll(u16),
 }
 
 /// An item, and which piece of it. A file's label follows the last.
@@ -48,7 +50,7 @@ impl Item {
     pub fn pieces(self) -> u16 {
         match self {
             Self::Message { pieces, .. } | Self::Roster { pieces, .. } | Self::Call { pieces, .. } => pieces,
-            Self::Sent(_) => 1,
+            Self::Sent(_) | Self::Roll(_) => 1,
         }
     }
 
@@ -78,8 +80,9 @@ pub struct Label {
 pub struct ToHolder {
     pub run: Run,
     pub message: Message<Name>,
-    #[serde(deserialize_with = "unless_ended")]
     pub has: Progress,
+    /// An app waits for the answer, so even a roster is worth a sync.
+    pub is_awaited: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,26 +90,17 @@ pub struct ToWard {
     pub message: Message<Name>,
     /// What the holder had no room for, of the batch that this acknowledges.
     pub refused: Vec<Item>,
-    #[serde(deserialize_with = "unless_ended")]
     pub has: Progress,
     /// The holder's own mail needs the room, so another should have its copies. It keeps them until one does.
-    #[serde(deserialize_with = "unless_ended")]
     pub is_crowded: bool,
     /// It answers for an emergency.
     #[serde(skip)]
     pub is_urgent: bool,
 }
 
-/// For each file whose label was in the batch that a letter acknowledges, how many of its first pieces are here.
-///
-/// A letter of 0.5.0 ends before this. That release knows neither labels nor slices.
-pub type Progress = Option<Vec<(Item, u16)>>;
-
-fn unless_ended<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
-}
+/// For each file whose label was in the batch that a letter acknowledges, how many of its first pieces are here. A name of
+/// a roll that is not here has none.
+pub type Progress = Vec<(Item, u16)>;
 
 /// The most that copies of one rank may take of a store with this quota, with one more text or file. Second copies have
 /// whatever room there is.
@@ -156,15 +150,4 @@ pub fn new_peer<D>(cx: &mut Context<D>, node: NodeId, compares: bool) -> Peer<Na
         peer.meet();
     }
     peer
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_acknowledgement_of_0_5_0_is_read() {
-        let letter: ToWard = postcard::from_bytes(b"run-name\x07\x00\x00").unwrap();
-        assert!(letter.refused.is_empty() && letter.has.is_none() && !letter.is_crowded);
-    }
 }

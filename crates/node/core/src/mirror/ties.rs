@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route, Standing};
 use harbor_region::NodeId;
-use harbor_routing::Journey;
+use harbor_routing::{Graph, Journey};
 use harbor_store::Disk;
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
@@ -58,11 +58,15 @@ struct Vouch {
 
 pub struct Ties {
     pub run: Run,
+    /// Moves whenever the candidates may have changed, or what is known of a ward.
+    pub revision: u64,
     rng: ChaCha20Rng,
     /// The router's epoch when the ties were last reviewed.
     epoch: Option<u64>,
     /// The nodes that could be the mirror now, best first.
     candidates: Vec<NodeId>,
+    /// See [`Self::note_trial`].
+    is_on_trial: bool,
     wards: BTreeMap<NodeId, Ward>,
     trusts: BTreeMap<NodeId, Trust>,
 }
@@ -89,9 +93,11 @@ impl Ties {
     pub fn new(mut rng: ChaCha20Rng) -> Self {
         Self {
             run: Run(rng.random()),
+            revision: 0,
             rng,
             epoch: None,
             candidates: Vec::new(),
+            is_on_trial: false,
             wards: BTreeMap::new(),
             trusts: BTreeMap::new(),
         }
@@ -115,6 +121,20 @@ impl Ties {
     /// The mirror, and those that can take its place.
     pub fn candidates(&self) -> &[NodeId] {
         &self.candidates
+    }
+
+    /// While this node tries a release, only its neighbours get new copies. They wait for its trial to end, whatever a
+    /// restart has made either forget, and any other node may be trying the same release.
+    pub fn note_trial(&mut self, is_on_trial: bool) {
+        if std::mem::replace(&mut self.is_on_trial, is_on_trial) != is_on_trial {
+            self.epoch = None;
+        }
+    }
+
+    /// The nodes that may have copies of this one's, or the other way round, now or during a trial.
+    pub fn partners(&self, graph: &Graph, me: NodeId) -> BTreeSet<NodeId> {
+        let holders = self.candidates.iter().chain(self.trusts.keys()).copied();
+        holders.chain(self.wards()).chain(neighbours(graph, me)).filter(|&node| node != me).collect()
     }
 
     /// Says whether a mirror holds anything on a topic that it would act on if this node died.
@@ -181,6 +201,7 @@ impl Ties {
         {
             let term = term_s.map(|seconds| Duration::from_secs(seconds.into()).min(TERMS[1]));
             (ward.last_word, ward.silent_from) = (Some(stamp), Some(now + term.unwrap_or_default()));
+            self.revision += 1;
             ward.discharged = term.is_none().then_some(stamp.run);
         }
         true
@@ -189,6 +210,7 @@ impl Ties {
     /// A new router counts its epochs afresh.
     pub fn forget_routes(&mut self) {
         self.candidates.clear();
+        self.revision += 1;
         self.epoch = None;
     }
 
@@ -202,6 +224,7 @@ pub fn drive<D: Disk>(cx: &mut Context<D>) {
     let now = cx.now;
     if cx.ties.epoch.replace(cx.routes.epoch()) != Some(cx.routes.epoch()) {
         cx.ties.candidates = candidates(cx);
+        cx.ties.revision += 1;
         for (&node, ward) in &mut cx.ties.wards {
             ward.silent_from = (!cx.routes.reaches(node)).then(|| ward.silent_from.unwrap_or(now));
             ward.discharged = ward.discharged.filter(|_| ward.silent_from.is_some());
@@ -226,29 +249,29 @@ pub fn drive<D: Disk>(cx: &mut Context<D>) {
 
 /// Whether a node that could have been the mirror before the start may have yet to hand back what it has.
 pub fn may_have_unmet_holder<D>(cx: &Context<D>) -> bool {
-    let (graph, neighbours) = (cx.routes.graph(), neighbours(cx, cx.me));
-    let heirs = graph.plan().heirs(cx.me).iter().filter(|&&heir| !self::neighbours(cx, heir).is_empty());
+    let (graph, neighbours) = (cx.routes.graph(), neighbours(cx.routes.graph(), cx.me));
+    let heirs = graph.plan().heirs(cx.me).iter().filter(|&&heir| !self::neighbours(graph, heir).is_empty());
     !neighbours.is_empty()
         && (cx.now - cx.custody.clock.boot < FIRST_MEETINGS
             || heirs.chain(&neighbours).any(|&node| node != cx.me && !cx.routes.reaches(node)))
 }
 
 /// By link.
-fn neighbours<D>(cx: &Context<D>, node: NodeId) -> Vec<NodeId> {
-    let graph = cx.routes.graph();
+fn neighbours(graph: &Graph, node: NodeId) -> Vec<NodeId> {
     let links = graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port));
     links.flat_map(|&port| &graph.segment(port).members).copied().filter(|&it| it != node).collect()
 }
 
 fn candidates<D>(cx: &mut Context<D>) -> Vec<NodeId> {
     let (graph, me) = (cx.routes.graph().clone(), cx.me);
-    let mut neighbours = neighbours(cx, me);
+    let mut neighbours = neighbours(&graph, me);
     neighbours.retain(|&node| cx.routes.reaches(node));
     if neighbours.is_empty() {
         return neighbours;
     }
     let (plan, mut found) = (graph.plan(), Vec::new());
     let mut nodes = [plan.heirs(me), &neighbours].concat();
+    nodes.retain(|node| !cx.ties.is_on_trial || neighbours.contains(node));
     // Fiber goes when a mirror is most needed, and each further link delays "saved".
     nodes.sort_by_key(|node| (plan.island_of(*node) != plan.island_of(me), !neighbours.contains(node)));
     for node in nodes {

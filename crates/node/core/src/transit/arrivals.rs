@@ -14,14 +14,20 @@ use super::{Handed, Transit};
 use crate::apps::Apps;
 use crate::border::{Border, note_passing};
 use crate::context::Context;
-use crate::custody::{Ack, Role};
-use crate::whereabouts::Whereabouts;
+use crate::custody::{Ack, Reason, Role};
+use crate::whereabouts::{Whereabouts, standbys};
 
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
 
 impl Transit {
-    pub(super) fn end_handover<D: Disk>(&mut self, cx: &mut Context<D>, ticket: Ticket, event: &Event) {
+    pub(super) fn end_handover<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        ticket: Ticket,
+        event: &Event,
+    ) {
         let (hop, due) = self.in_flight.remove(&ticket).map(|(hop, _, due)| (hop, due)).unzip();
         let Some((key, entry)) = cx.custody.redeem(ticket) else { return };
         if let Some(hop) = hop
@@ -54,6 +60,9 @@ impl Transit {
                     return cx.custody.rest(cx.now, key, RELAYED_REST);
                 }
                 cx.tally.count("forwarded");
+                if let Some(hop) = hop.filter(|hop| cx.routes.graph().is_metered(hop.from)) {
+                    self.escorts.note_handed(cx, hop, key, &entry);
+                }
                 let graph = cx.routes.graph();
                 if let Some(hop) = hop.filter(|hop| {
                     graph.is_metered(hop.from) && is_shadowed(graph, graph.contact(*hop).peer, &entry)
@@ -63,7 +72,10 @@ impl Transit {
                 if !self.ways.windows.keeps(cx, key, &entry, hop)
                     && self.doubts.send_again(cx, key, &entry).is_none()
                 {
-                    cx.custody.let_go(cx.now, key, &entry);
+                    match standbys::is_wanted(cx, key, &entry) {
+                        true => apps.keep_aside(cx, entry.tag(key)),
+                        false => cx.custody.let_go(cx.now, key, &entry, Reason::Handed),
+                    }
                 }
                 return;
             }
@@ -93,6 +105,10 @@ impl Transit {
             cx.tally.drop(if is_expired { "expired" } else { "oversized" });
             return Some(Verdict::Kept);
         }
+        if cx.custody.is_called_off(&bundle) {
+            cx.tally.drop("called_off");
+            return Some(Verdict::Kept);
+        }
         if let Some(verdict) = border.and_then(|border| self.shares.turn_away(cx, border, &bundle)) {
             cx.tally.drop(if verdict == Verdict::Full { "pushed_back" } else { "repeated_roll" });
             return Some(verdict);
@@ -100,11 +116,19 @@ impl Transit {
         if let Some(hop) = came_by {
             cx.routes.handle_arrival(now, hop.from, bundle.route.overland);
         }
+        // A radio holds its channel until the answer, and a window may close before it.
+        if came_by.is_some_and(|hop| cx.routes.graph().is_metered(hop.from)) {
+            cx.custody.store_mut().rush();
+        }
+        let is_hurried = bundle.envelope.kind != Kind::Receipt
+            || came_by
+                .is_none_or(|hop| cx.routes.graph().is_metered(hop.from) || cx.routes.graph().has_windows());
         if bundle.envelope.kind == Kind::Note && target == cx.me && cx.custody.can_acknowledge() {
             // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
             if whereabouts.open_note(cx, &bundle) {
                 cx.custody.take_in(now, bundle, || true);
             }
+            cx.custody.acknowledge(Ack::ToNode(carrier, arrival));
         } else {
             if bundle.envelope.kind == Kind::Note {
                 note_passing(cx, &bundle.envelope);
@@ -176,8 +200,8 @@ impl Transit {
                 );
             }
             self.handed.extend(came_by.map(|hop| (key, Handed { port: hop.from, budget, pause: None })));
+            cx.custody.acknowledge_arrival((carrier, arrival), key, is_hurried);
         }
-        cx.custody.acknowledge(Ack::ToNode(carrier, arrival));
         None
     }
 }

@@ -10,6 +10,7 @@ use super::InFlight;
 use super::manifests::Manifests;
 use crate::border::Border;
 use crate::context::Context;
+use crate::custody::{Flag, Move};
 
 pub struct CarrierBacklog<'a, 'b, D> {
     carrier: CarrierId,
@@ -18,6 +19,8 @@ pub struct CarrierBacklog<'a, 'b, D> {
     manifests: &'a mut Manifests,
     /// Those of overdue manifests and the router's, or none if there are none of the first.
     announcements: Vec<(SegmentId, Urgency)>,
+    /// The carrier has asked for mail or news, which may have changed the node.
+    pub is_drawn_on: bool,
 }
 
 impl<'a, 'b, D> CarrierBacklog<'a, 'b, D> {
@@ -27,7 +30,8 @@ impl<'a, 'b, D> CarrierBacklog<'a, 'b, D> {
         in_flight: &'a mut InFlight,
         manifests: &'a mut Manifests,
     ) -> Self {
-        let mut backlog = Self { carrier, cx, in_flight, manifests, announcements: Vec::new() };
+        let mut backlog =
+            Self { carrier, cx, in_flight, manifests, announcements: Vec::new(), is_drawn_on: false };
         backlog.gather_announcements();
         backlog
     }
@@ -52,6 +56,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
     }
 
     fn take(&mut self, _: Instant, contact: Contact, lane: Lane, most_sealed_bytes: u32) -> Option<Parcel> {
+        self.is_drawn_on = true;
         let Context { routes, custody, .. } = self.cx;
         let (hop, waiting, (key, entry)) = loop {
             let (hop, waiting) = routes.dequeue(self.carrier, contact, lane, most_sealed_bytes)?;
@@ -61,9 +66,8 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
         };
         self.in_flight.insert(waiting.ticket, (hop, waiting.budget, waiting.due));
         let overland = routes.is_overland(hop.from, lane, entry.marks.is_overland());
-        let marks =
-            entry.marks.with_overland(overland).with_left_by_link(!routes.graph().is_metered(hop.from));
-        custody.index.update(key, |entry| entry.marks = marks);
+        custody.apply(entry.tag(key), Move::Mark(Flag::Overland, overland));
+        custody.apply(entry.tag(key), Move::Mark(Flag::LeftByLink, !routes.graph().is_metered(hop.from)));
         Some(Parcel {
             ticket: waiting.ticket,
             lane,
@@ -73,6 +77,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
     }
 
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
+        self.is_drawn_on = true;
         let bundle = self.cx.custody.redeem(ticket).and_then(|(key, _)| self.cx.custody.bundle(now, key));
         let Some((mut bundle, &(hop, budget, _))) = bundle.zip(self.in_flight.get(&ticket)) else {
             self.in_flight.remove(&ticket);
@@ -99,6 +104,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
     }
 
     fn news(&mut self, now: Instant, segment: SegmentId, most_bytes: usize) -> Option<Bytes> {
+        self.is_drawn_on = true;
         let port = self.cx.routes.graph().port_on(self.cx.me, self.carrier, segment)?;
         let news = self
             .cx

@@ -1,23 +1,28 @@
 //! A bundle's way between nodes.
 //!
-//! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
+//! `targets` chooses its node, `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from the
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
 //! `passed` what a neighbour has only in memory, `crowding` the mail that this node has little room for, and
 //! `standoffs` parts two nodes that wait on each other. `stuck` tells the operator of an emergency that can't leave.
 //! After a hop by radio a text stays among the `shadows`, until the next node's `manifests` show that it has gone on.
-//! One that has nobody behind it is sent in a `hurry`.
+//! One that has nobody behind it is sent in a `hurry`. An emergency with no way sets the router `seeking` one,
+//! and one that has left by radio has `escorts`.
 
 mod arrivals;
 mod backlog;
 mod crowding;
+mod damage;
+mod escorts;
 mod forwarding;
 mod hurry;
 mod manifests;
 mod passed;
 mod refusals;
+mod seeking;
 mod shadows;
 mod standoffs;
 mod stuck;
+mod targets;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,17 +36,20 @@ use harbor_store::{Disk, Key};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
-use crate::border::{Doubts, Repeats, Rounds, Shares, Surplus, Ways};
+use crate::border::{Doubts, LastResort, Repeats, Rounds, Shares, Surplus, Ways};
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use crowding::Crowding;
+use damage::Damage;
+use escorts::Escorts;
 use forwarding::Handed;
 use hurry::Hurry;
 use manifests::{Manifest, Manifests};
 use passed::Passed;
 use refusals::Refusals;
+use seeking::Seeking;
 use shadows::Shadows;
 use standoffs::Standoffs;
 pub use stuck::Stuck;
@@ -74,13 +82,17 @@ pub struct Transit {
     refusals: Refusals,
     passed: Passed,
     crowding: Crowding,
+    damage: Damage,
     standoffs: Standoffs,
     shadows: Shadows,
+    escorts: Escorts,
     manifests: Manifests,
     hurry: Hurry,
+    seeking: Seeking,
     unmarked: Unmarked,
     ways: Ways,
     rounds: Rounds,
+    last_resort: LastResort,
     shares: Shares,
     surplus: Surplus,
     doubts: Doubts,
@@ -99,22 +111,26 @@ impl Transit {
                 radios.filter_map(|(carrier, segment)| new.hop(me, carrier, Contact { segment, peer }));
             hops.min_by_key(|hop| new.segment(hop.from).name != old.segment(port).name)
         };
-        let Self { shadows, manifests, unmarked, rounds, .. } = std::mem::take(self);
-        (self.unmarked, self.rounds) = (unmarked, rounds);
+        let Self { shadows, manifests, unmarked, rounds, seeking, damage, .. } = std::mem::take(self);
+        (self.unmarked, self.rounds, self.seeking, self.damage) = (unmarked, rounds, seeking, damage);
         (self.shadows, self.manifests) = (shadows.renumbered(old, find), manifests.renumbered(find));
     }
 
-    /// Gives the router and then each carrier its turn.
-    pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) {
+    /// Gives the router its turn.
+    pub fn review<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) {
         let (now, graph) = (cx.now, cx.routes.graph().clone());
         cx.routes.handle_ailing(now, cx.custody.store_stats().failing);
         cx.routes.handle_crowded(now, self.crowding.review(now, cx.custody));
+        self.damage.review(cx);
+        self.seeking.review(cx);
         cx.routes.drive(now, |port| {
             let (carrier, segment) = graph.owner(port);
             carriers[carrier.index()].spent(now, segment)
         });
         if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
             self.recall(cx);
+            self.escorts
+                .review(cx, |hop| carriers[graph.owner(hop.from).0.index()].heard_at(graph.contact(hop)));
             self.ways.review(cx);
             self.unmarked.review(cx);
             if !std::mem::replace(&mut self.was_cut_off, cx.routes.is_cut_off()) && self.was_cut_off {
@@ -128,9 +144,17 @@ impl Transit {
         for hop in self.shadows.review(cx).into_iter().chain(std::iter::from_fn(|| cx.routes.poll_probe())) {
             carriers[graph.owner(hop.from).0.index()].probe(now, graph.contact(hop));
         }
+    }
+
+    /// Gives each carrier its turn. True if one has drawn on the node.
+    pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) -> bool {
+        let (now, mut is_drawn_on) = (cx.now, false);
         for (id, carrier) in (0..).map(CarrierId).zip(carriers) {
-            carrier.drive(now, &mut CarrierBacklog::new(id, cx, &mut self.in_flight, &mut self.manifests));
+            let mut backlog = CarrierBacklog::new(id, cx, &mut self.in_flight, &mut self.manifests);
+            carrier.drive(now, &mut backlog);
+            is_drawn_on |= backlog.is_drawn_on;
         }
+        is_drawn_on
     }
 
     /// Acts on all that the carriers and the router have to say. True if there was anything.
@@ -155,9 +179,14 @@ impl Transit {
         heard
     }
 
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.in_flight.keys().copied()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         [self.shadows.deadline(), self.manifests.deadline(), self.hurry.deadline(), self.rounds.next_review]
             .into_iter()
+            .chain([self.seeking.deadline(), self.damage.deadline()])
             .flatten()
             .min()
     }
@@ -165,7 +194,9 @@ impl Transit {
     pub fn shrink<D>(&mut self, now: Instant, custody: &Custody<D>) {
         self.refusals.shrink(now);
         self.passed.shrink(now);
+        self.escorts.shrink(now);
         self.ways.shrink(now, custody);
+        self.last_resort.shrink(now);
         self.standoffs.shrink(now);
         self.unmarked.shrink(custody);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
@@ -195,7 +226,7 @@ impl Transit {
             | Event::Relayed(ticket)
             | Event::Passed(ticket)
             | Event::Returned(ticket)
-            | Event::Refused(ticket) => self.end_handover(cx, ticket, &event),
+            | Event::Refused(ticket) => self.end_handover(cx, apps, ticket, &event),
             Event::Changed(contact, state) => {
                 let Some(hop) = hop_of(contact) else { return };
                 self.shadows.note_contact(hop, state);
@@ -212,6 +243,12 @@ impl Transit {
                 let Some(port) = cx.routes.graph().port_on(cx.me, id, segment) else { return };
                 let state = if works { ContactState::Up } else { ContactState::Down };
                 cx.routes.handle_contact(cx.now, Hop { from: port, to: port }, state);
+            }
+            Event::Silent(contact) => {
+                hop_of(contact).into_iter().for_each(|hop| cx.routes.handle_silence(hop))
+            }
+            Event::Weak(contact, steps) => {
+                hop_of(contact).into_iter().for_each(|hop| cx.routes.handle_weakness(hop, steps))
             }
             Event::Started(contact) => {
                 let Some(hop) = hop_of(contact) else { return };
@@ -236,7 +273,7 @@ impl Transit {
         }
     }
 
-    /// Sends urgent bundles round a suspect hop, takes any off the air that IP can carry again, and once takes a file
+    /// Sends urgent bundles round a suspect hop and all round a dead one, takes any off the air that IP can carry again, and once takes a file
     /// off a slow link for a quick one. What the carrier was given is on its way, and may yet arrive.
     fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.hastened.retain(|&file| cx.custody.index.with_fingerprint(file).next().is_some());
@@ -251,6 +288,8 @@ impl Transit {
                     && target.is_abroad()
                     && cx.routes.exit(cx.now, journey, entry.trail).is_some_and(|exit| exit.is_by_ip);
             let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop)
+                || cx.routes.is_out(hop)
+                    && cx.routes.route(cx.now, journey).is_none_or(|step| step.hop != hop || step.is_blocked)
                 || !is_metered
                     && has_quicker_way(cx, journey, hop)
                     && self.hastened.insert(entry.fingerprint);

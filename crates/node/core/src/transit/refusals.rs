@@ -64,6 +64,8 @@ struct Refusal {
     /// The hop on which the next try has its place already, and from when.
     booking: Option<(Hop, Instant)>,
     under_way: Option<Try>,
+    /// When the last try by air was made. A refusal by link brings the next one no sooner.
+    aired_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,8 +90,10 @@ impl Refusals {
         if let Some(cheap) = self.refused.get(&destination).and_then(|it| it.under_way).filter(was_cheap) {
             self.pass_turn_on(cheap, entry.lane, 1);
         }
-        let (since, booking) =
-            self.refused.get(&destination).map_or((now, None), |it| (it.since, it.booking));
+        let (since, booking, aired_at) = self
+            .refused
+            .get(&destination)
+            .map_or((now, None, None), |it| (it.since, it.booking, it.aired_at));
         let [gap, patience] =
             [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
@@ -105,6 +109,7 @@ impl Refusals {
                 trying: None,
                 booking,
                 under_way: None,
+                aired_at,
             },
         );
     }
@@ -138,6 +143,12 @@ impl Refusals {
         if refusal.patience > LONGEST_BY_LINK && !cx.routes.graph().is_metered(hop.from) {
             (refusal.patience, refusal.next_try, refusal.next_round) = (LONGEST_BY_LINK, now, now);
         }
+        // Each costs the neighbour duty, which it needs to empty its store.
+        let is_by_air = cx.routes.graph().is_metered(hop.from);
+        let air_turn = refusal.aired_at.map(|at| at + back_off(at - refusal.since, false, entry.lane));
+        if let Some(turn) = air_turn.filter(|&turn| is_by_air && now < turn && refusal.trying != Some(key)) {
+            return Err((turn - now).clamp(SHORTEST_REST, refusal.patience));
+        }
         // A newcomer that has the last one's key has not had its turn.
         let is_later = key >= refusal.last.0 && (key, entry.fingerprint) != refusal.last;
         let turn = if is_later { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
@@ -159,6 +170,7 @@ impl Refusals {
             }
         }
         (refusal.next_try, refusal.trying) = (now + refusal.patience, Some(key));
+        refusal.aired_at = if is_by_air { Some(now) } else { refusal.aired_at };
         refusal.under_way = Some(Try { hop, bundle: (key, entry.fingerprint), since: now, crossing });
         Ok(())
     }

@@ -19,7 +19,7 @@ use harbor_store::{Disk, Key};
 use super::hurry::dead_neighbours;
 use super::manifests::{Manifest, mates, thrift};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint};
+use crate::custody::{Entry, Fingerprint, Move};
 
 const LISTED_LIFE: Duration = Duration::from_secs(4 * 3600);
 /// A neighbour lists whatever waits there, but on busy air several manifests in a row may be lost. So a shadow that none
@@ -252,7 +252,7 @@ fn send_on<D: Disk>(cx: &mut Context<D>, shadow: &Shadow) -> bool {
         cx.show_unstored(bundle);
         return false;
     };
-    cx.custody.index.update(key, |entry| entry.deferral = bundle.route.deferral);
+    cx.custody.apply_at(key, Move::Defer(bundle.route.deferral));
     cx.tally.count("sent_for_relay");
     true
 }

@@ -11,15 +11,15 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Transit;
-use crate::apps::is_spare;
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Fingerprint, Place, Role, Stage};
+use crate::remarks::{Bearer, Remarks};
 use crate::whereabouts::addressing;
 
 /// Radios find a dead node only when mail tries it, and word of that is back within this.
 const NEWS_BY_AIR: Duration = Duration::from_secs(300);
 
-/// The oldest of the emergencies that are late and have yet to leave.
+/// The oldest of the emergencies that are late and have yet to leave. Those that were copied for a stick come last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stuck {
     pub count: u64,
@@ -43,6 +43,8 @@ impl Stuck {
             "a modem has used up its duty",
             "a link is closed until its next window",
             "its neighbour has not answered",
+            "no link or radio leads there, but it was copied for a stick, with no word since",
+            "no link or radio leads there, but it was copied for a truck, with no word since",
         ];
         words.get(usize::from(number).wrapping_sub(1)).unwrap_or(&"of what its status says")
     }
@@ -98,7 +100,7 @@ fn arrival<D>(cx: &mut Context<D>, entry: &Entry) -> Option<Arrival> {
 }
 
 impl Transit {
-    pub fn stuck<D: Disk>(&self, cx: &mut Context<D>) -> Option<Stuck> {
+    pub fn stuck<D: Disk>(&self, cx: &mut Context<D>, remarks: &Remarks) -> Option<Stuck> {
         if cx.custody.index.census().first_emergencies == 0 && self.unmarked.0.is_empty() {
             return None;
         }
@@ -121,9 +123,11 @@ impl Transit {
                 entry.lane == Lane::Emergency || self.hindrance(cx, &entry, target).0 != Hindrance::Silence;
             is_stuck.then_some((entry, key, target))
         });
-        let (oldest, key, target) =
-            stuck.inspect(|_| count += 1).max_by_key(|(entry, ..)| entry.age(second))?;
-        let (hindrance, hop) = match self.ways.is_lost(key, &oldest) {
+        // One that may well have arrived by stick must not hide one that has no way at all.
+        let urgency =
+            |(entry, key, _): &(Entry, Key, _)| (!remarks.was_copied(*key, entry), entry.age(second));
+        let (oldest, key, target) = stuck.inspect(|_| count += 1).max_by_key(urgency)?;
+        let (mut hindrance, hop) = match self.ways.is_lost(cx, key, &oldest) {
             true => (Hindrance::NoWay, None),
             false => self.hindrance(cx, &oldest, target),
         };
@@ -131,7 +135,17 @@ impl Transit {
         let name = |node: NodeId| nodes.get(node.index()).map_or("an unknown node", |node| &node.name);
         let way = hop
             .map(|hop| format!(" ({} on {})", name(graph.contact(hop).peer), graph.segment(hop.from).name));
-        let reason = [Stuck::explain(hindrance as u8), &way.unwrap_or_default()].concat();
+        let mut reason = [Stuck::explain(hindrance as u8), &way.unwrap_or_default()].concat();
+        if let Some((bearer, ago, is_exact)) = remarks.since_copy(cx.now, cx.custody, key, &oldest) {
+            let (what, carried) = match bearer {
+                Bearer::Stick => ("stick", Hindrance::Stick),
+                Bearer::Truck => ("truck", Hindrance::Truck),
+            };
+            let (about, minutes) = (if is_exact { "" } else { "at least " }, ago.as_secs() / 60);
+            reason +=
+                &format!(", but it was copied for a {what} {about}{minutes} min ago, with no word since");
+            hindrance = if hindrance == Hindrance::NoWay { carried } else { hindrance };
+        }
         let target = match target.county().map(|code| graph.plan().region.county(code)) {
             None => name(target).into(),
             Some(Some(county)) => format!("a node of {}", county.name),
@@ -164,7 +178,7 @@ fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option
             (!is_repair).then_some(entry.to.home)
         }
         // A copy has gone on to another desk.
-        Place::Mailbox | Place::Visiting(_) if is_spare(entry) || is_call(cx, key, entry.to) => None,
+        Place::Mailbox | Place::Visiting(_) if entry.is_spare() || is_call(cx, key, entry.to) => None,
         // It is held for one who has moved, while there is no way to them.
         Place::Mailbox | Place::Visiting(_) => {
             let offers = cx.custody.offers();
@@ -178,7 +192,7 @@ fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option
     }
 }
 
-fn is_call<D: Disk>(cx: &mut Context<D>, key: Key, to: Mailbox) -> bool {
+pub(super) fn is_call<D: Disk>(cx: &mut Context<D>, key: Key, to: Mailbox) -> bool {
     cx.routes.graph().plan().region.desks.iter().any(|desk| Mailbox::of(desk) == to)
         && cx.custody.bundle(cx.now, key).is_some_and(|bundle| Call::of(&bundle.envelope).is_some())
 }

@@ -15,7 +15,7 @@ use super::evidence::{Evidence, SETTLING, Suspicion};
 use crate::apps::Apps;
 use crate::border;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Fingerprint, Pages, Place, Second, Stage};
+use crate::custody::{Course, Entry, Fingerprint, Flag, Move, Pages, Place, Second, Stage};
 use crate::whereabouts::addressing;
 
 /// The first waits for a receipt, of an urgent message, a text and bulk, which double with each try. Each is a few
@@ -34,6 +34,9 @@ const LONGEST_PRESSING: Duration = Duration::from_secs(3600);
 
 /// The probes before an outage say nothing of it, so it doubles the wait no more often than this.
 const DOUBLINGS_AFTER_OUTAGE: u8 = 3;
+/// News of a backlog may be of any port, and outlasts it by hours if word of its end is lost. So after an outage only one on
+/// the message's own way holds its copy up for longer than this.
+const LONGEST_EXPLAINED_AFTER_OUTAGE: Duration = Duration::from_secs(3600);
 /// News of an outage can be missed. So a last copy leaves this long before a message expires, and twice its journey.
 const LAST_CALL: Duration = Duration::from_secs(600);
 
@@ -116,7 +119,7 @@ impl Repair {
         let holds = |rest: &Rest| {
             rest.of == (entry.fingerprint, since) && cx.custody.clock.second(cx.now) < rest.until
         };
-        self.rests.get(key).filter(holds).inspect(|rest| cx.custody.review_at(rest.until)).is_some()
+        self.rests.get(key).filter(holds).inspect(|rest| cx.custody.reviews.ask(key, rest.until)).is_some()
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -137,11 +140,14 @@ impl Repair {
             // From now on it is the home's outages that count, but not the rest of the news of this one.
             let (course, since) = (Course::to(entry.to.home, Stage::Open), second + SETTLING);
             let entry = Entry { course, place: Place::Kept(since), ..*entry };
-            cx.custody.set_course(key, course);
-            cx.custody.set_place(key, entry.place);
+            cx.custody.apply(entry.tag(key), Move::Route(course));
+            cx.custody.apply(entry.tag(key), Move::Wait(entry.place));
             return self.review(cx, apps, key, &entry, since);
         }
         let journey = Journey { target, lane: entry.lane, sealed_bytes: cx.custody.sealed_bytes(key, entry) };
+        if entry.tries == 0 && since <= Second::after(cx.custody.clock.uptime_at_boot) {
+            cx.routes.handle_earlier_mail(cx.now, journey);
+        }
         let (is_reached, changed) = self.reach.get(target.index()).copied().unwrap_or_default();
         // The routes of a node with no links may never change. Its files keep the longer waits, as they are dear to repeat.
         let is_reached = is_reached || target == cx.me && entry.lane != Lane::Bulk;
@@ -150,7 +156,7 @@ impl Repair {
             if key.index() < MOST_RESTS {
                 repair.rests.insert(key, Rest { of: (entry.fingerprint, since), until });
             }
-            cx.custody.review_at(until)
+            cx.custody.reviews.ask(key, until)
         };
         let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
@@ -192,19 +198,17 @@ impl Repair {
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.
-        cx.custody.index.update(key, |entry| {
-            entry.tries = entry.tries.checked_add(1).unwrap_or(u8::MAX - 1);
-            entry.marks = entry.marks.with_let_out(false);
-        });
+        cx.custody.apply(entry.tag(key), Move::Tries(entry.tries.checked_add(1).unwrap_or(u8::MAX - 1)));
+        cx.custody.apply(entry.tag(key), Move::Mark(Flag::LetOut, false));
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
         if bundle.envelope.kind == Kind::Bulk && course.target != cx.me {
             // Its recipient may be attached here, while the file has no room to get to their keeper and back.
-            apps.preview(cx, &bundle);
+            apps.preview(cx, bundle.envelope.id(), &bundle);
         }
-        cx.custody.index.update(key, |entry| entry.lane = bundle.lane());
+        cx.custody.apply(entry.tag(key), Move::Lane(bundle.lane()));
         cx.custody.send_on(key, course);
         if let Some((_, trail)) = bypass {
-            cx.custody.set_trail(key, trail);
+            cx.custody.apply(entry.tag(key), Move::Trail(trail));
         }
     }
 
@@ -212,7 +216,8 @@ impl Repair {
     pub fn begin_again<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
         let since = cx.custody.clock.second(cx.now);
         let entry = Entry { tries: 1, place: Place::Kept(since), ..*entry };
-        cx.custody.index.update(key, |held| *held = entry);
+        cx.custody.apply(entry.tag(key), Move::Tries(entry.tries));
+        cx.custody.apply(entry.tag(key), Move::Wait(entry.place));
         self.review(cx, apps, key, &entry, since);
     }
 
@@ -286,7 +291,8 @@ impl Repair {
             None => second,
         };
         // Receipts that a backlog held up are still coming in for a while after it. But one may never end.
-        let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.pace() / 6);
+        let longest = if is_back { LONGEST_EXPLAINED_AFTER_OUTAGE } else { Duration::MAX };
+        let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.pace() / 6).min(longest);
         let mut due = since + (patience.min(LONGEST_BY_AIR) + explained);
         if suspicion == Suspicion::None {
             due = due.max(since + self.evidence.least_before_probe(second, entry));

@@ -4,10 +4,12 @@
 //! resident's [pass](super::passes). The *reply* says who has moved on, and whose tags the keeper couldn't check. Those are told of
 //! again in *proofs*, which carry their signatures and cost five times as much.
 
-use harbor_bundle::{Envelope, Mailbox, PassTag, ResidentKey, Signature, Whereabouts as Signed};
+use harbor_bundle::app::ToApp;
+use harbor_bundle::{Envelope, Mailbox, PassTag, ResidentKey, SealedStamp, Signature, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
+use super::alerts::ALERT_NOTE_V1;
 use super::batches::{self, Batch, bundle, is_staying, post};
 use super::sealed::SEALED_DESK_NOTE_V1;
 use super::{Note, Whereabouts, crowds};
@@ -19,6 +21,8 @@ use crate::custody::Sender;
 const PROOFS_V1: u8 = 32;
 const ROLL_V1: u8 = 34;
 const REPLY_V1: u8 = 36;
+/// From any node where a roll or proofs have found no way to a keeper: the residents whom they named.
+const UNHEARD_V1: u8 = 37;
 /// Added to the first two by a place that is [crowded](super::crowds).
 pub(super) const CROWDED: u8 = 1;
 
@@ -31,12 +35,14 @@ const MOST_NAMES: usize = 32;
 type Proofs = (NodeId, Vec<(ResidentKey, u64, Signature)>);
 /// The place has its full name, and the tags are in the order of the residents.
 type Roll = (Batch, Vec<Option<PassTag>>);
-/// Those whose proofs are wanted, and those who have gone, with the stamps that the roll gave them.
-type Reply = (Vec<[u8; 8]>, Vec<([u8; 8], u64)>);
+/// Those whose proofs are wanted, and those who have gone.
+type Reply = (Vec<[u8; 8]>, Vec<Gone>);
+/// A resident, the stamp that the roll gave her, and her later one if that is of a later era.
+type Gone = ([u8; 8], u64, Option<SealedStamp>);
 
 /// Whether a border passes this note.
 pub fn crosses_borders(sealed: &[u8]) -> bool {
-    matches!(sealed.first(), Some(&(PROOFS_V1..=REPLY_V1 | SEALED_DESK_NOTE_V1)))
+    matches!(sealed.first(), Some(&(PROOFS_V1..=UNHEARD_V1 | SEALED_DESK_NOTE_V1 | ALERT_NOTE_V1)))
 }
 
 pub(super) fn tells_of_moves(sealed: &[u8]) -> bool {
@@ -93,7 +99,26 @@ fn reply<D: Disk>(cx: &mut Context<D>, asked: Mailbox, shelter: NodeId, reply: &
     }
 }
 
+/// For a note that has long had no way.
+pub fn say_unheard<D: Disk>(cx: &mut Context<D>, note: &Envelope) {
+    let Some((shelter, ids)) = named_in(cx, note).filter(|_| note.to.hint == 0) else { return };
+    let ids = Vec::from_iter(ids.into_iter().map(|id| id.0));
+    let sealed = postcard::to_extend(&ids, vec![UNHEARD_V1]).expect("names always encode");
+    post(cx, bundle(Mailbox { hint: 1, ..note.to }, shelter, sealed));
+}
+
 impl Whereabouts {
+    /// Nothing vouches for this word. At worst it has a shelter tell its own county's borders of its visitors.
+    fn take_unheard<D>(&mut self, cx: &mut Context<D>, home: NodeId, ids: Vec<[u8; 8]>) -> Option<()> {
+        (ids.len() <= MOST_NAMES && home.is_abroad()).then_some(())?;
+        for id in ids.into_iter().map(Sender) {
+            if cx.directory.get(id).is_some_and(|known| known.home == home && is_staying(cx, known)) {
+                self.announcements.tell_borders(cx, id, home);
+            }
+        }
+        Some(())
+    }
+
     /// Whether it is worth keeping for the home. `None` if it is malformed.
     pub(super) fn open_from_abroad<D: Disk>(
         &mut self,
@@ -107,12 +132,15 @@ impl Whereabouts {
                 .take_proofs(cx, envelope.to, postcard::from_bytes(body).ok()?, is_crowded)
                 .and(Some(true)),
             ROLL_V1 => self.take_roll(cx, envelope.to, postcard::from_bytes(body).ok()?, is_crowded),
+            _ if form == UNHEARD_V1 => {
+                self.take_unheard(cx, home, postcard::from_bytes(body).ok()?).and(Some(false))
+            }
             REPLY_V1 => self.take_reply(cx, home, postcard::from_bytes(body).ok()?).and(Some(false)),
             _ => None,
         }
     }
 
-    /// True if it had news. The reply is no longer than the roll, and says of nobody where they are.
+    /// True if it had news. The reply is at most half as long again as the roll, and says of nobody where they are.
     fn take_roll<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -135,7 +163,7 @@ impl Whereabouts {
                     newcomers.push(id);
                 }
                 None => wanted.push(id.0),
-                Some(note) if note.at != place => gone.push((id.0, stamp_ms)),
+                Some(note) if note.at != place => gone.push(self.gone(cx, (id, home), stamp_ms, note)),
                 Some(_) => {}
             }
         }
@@ -145,6 +173,14 @@ impl Whereabouts {
             crowds::note(cx, home, at, newcomers.iter().copied());
         }
         Some(!newcomers.is_empty())
+    }
+
+    /// An app can outbid any note of its own era unaided. It must not climb to the next on a word that any county between
+    /// could forge, and a former host must learn nothing of her.
+    fn gone<D>(&self, cx: &Context<D>, (id, home): (Sender, NodeId), stamp_ms: u64, latest: &Note) -> Gone {
+        let is_later_era = Signed::era_of(latest.stamp_ms) > Signed::era_of(stamp_ms);
+        let pass = self.passes.of(cx, id, home).filter(|_| is_later_era);
+        (id.0, stamp_ms, pass.map(|pass| pass.seal_stamp(stamp_ms, latest.stamp_ms)))
     }
 
     /// For moves that gossip has no signed note of.
@@ -189,7 +225,8 @@ impl Whereabouts {
             newcomers.extend(is_news.then_some(id));
             let latest =
                 cx.directory.get(id).filter(|known| known.home == home).and_then(|it| it.note.as_ref());
-            gone.extend(latest.filter(|it| it.stamp_ms > stamp_ms && it.at != at).map(|_| (id.0, stamp_ms)));
+            let later = latest.filter(|it| it.stamp_ms >= stamp_ms && it.at != at);
+            gone.extend(later.map(|note| self.gone(cx, (id, home), stamp_ms, note)));
         }
         reply(cx, to, at, &(Vec::new(), gone));
         if !names_counties && home.is_abroad() {
@@ -216,13 +253,17 @@ impl Whereabouts {
                 self.announcements.tell_keeper(cx, id, home);
             }
         }
-        for (id, stamp_ms) in gone.into_iter().map(|(id, stamp_ms)| (Sender(id), stamp_ms)) {
+        for (id, stamp_ms, later) in gone {
+            let id = Sender(id);
             let is_here = |note: &Note| (note.at, note.stamp_ms) == (cx.me, stamp_ms);
             let visitor =
                 cx.directory.get(id).filter(|it| it.home == home && it.note.as_ref().is_some_and(is_here));
             match visitor.map(|it| it.app) {
                 // Her app has been put back, or another device has her identity.
-                Some(Some(app)) => cx.changes.outranked.push((app, stamp_ms)),
+                Some(Some(app)) => {
+                    let word = later.map_or(ToApp::WordOfNote { at: cx.me, stamp_ms }, ToApp::SealedStamp);
+                    cx.changes.outranked.push((app, word))
+                }
                 Some(None) => {
                     let note = Some(Note { at: home, stamp_ms, signed: None });
                     cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = note);

@@ -57,6 +57,10 @@ const MAX_UNSENT: usize = 1 << 16;
 /// The same for proofs that go by air to a part of this county which may be gone.
 const MAX_UNSENT_ROUND: usize = 64;
 
+/// The borders are told of an unheard visitor no more often than this, and of so many in that time. The rest wait for a refresh.
+const BORDERS_GAP: Duration = Duration::from_secs(4 * 3600);
+const MOST_UNHEARD: usize = 1 << 14;
+
 /// The residents' home, and whom a batch is for.
 type Audience = (NodeId, Hearer);
 
@@ -87,6 +91,8 @@ pub struct Announcements {
     /// Those that do know, and since when.
     warned: BTreeMap<Audience, Instant>,
     entrusted: Vec<Entrusted>,
+    /// Until this time, the visitors whom the borders have been told of.
+    told_borders: (Instant, BTreeSet<Sender>),
     /// The router's epoch and the breadth of gossip, when those were last reviewed.
     reviewed: (u64, Option<u8>),
     /// Audiences take turns.
@@ -121,6 +127,7 @@ impl Announcements {
             unwarned: VecDeque::new(),
             warned: BTreeMap::new(),
             entrusted: Vec::new(),
+            told_borders: (now, BTreeSet::new()),
             reviewed: (0, None),
             last: (NodeId(0), Hearer::Keeper),
             next_batch: now,
@@ -165,6 +172,25 @@ impl Announcements {
         }
     }
 
+    /// For a visitor from abroad whose notes find no keeper. Her mail will be sought at any of this county's borders.
+    pub(super) fn tell_borders<D>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId) {
+        if self.told_borders.0 <= cx.now {
+            self.told_borders = (cx.now + BORDERS_GAP, BTreeSet::new());
+        }
+        if self.told_borders.1.len() >= MOST_UNHEARD || !self.told_borders.1.insert(id) {
+            return;
+        }
+        // Gossip spreads the word in each island.
+        let (graph, mut islands) = (cx.routes.graph().clone(), BTreeSet::new());
+        for node in cx.routes.border_nodes() {
+            if cx.routes.has_route(cx.now, node)
+                && (islands.insert(graph.plan().island_of(node)) || !cx.directory.coverage.covers(id))
+            {
+                self.add_for(cx, Rank::Refresh, (home, Hearer::Other(node)), id);
+            }
+        }
+    }
+
     /// Asks a visitor's keeper for any later note than the one known here, as word of their move may have been lost.
     pub(super) fn check<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId) {
         self.add_for(cx, Rank::Refresh, (home, Hearer::KeeperToCheck), id);
@@ -198,6 +224,9 @@ impl Announcements {
             is_news.then(|| self.warned.remove(&(home, Hearer::Keeper)));
             self.add_for(cx, if is_news { Rank::News } else { Rank::Refresh }, (home, Hearer::Keeper), id);
             self.tell_round(cx, id, home);
+            if home.is_abroad() && cx.routes.keeper(cx.now, home).is_none() && !is_news {
+                self.tell_borders(cx, id, home);
+            }
             if also_by_bypass {
                 self.add_for(cx, Rank::Refresh, (home, Hearer::KeeperByBypass), id);
             }

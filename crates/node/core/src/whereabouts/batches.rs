@@ -7,19 +7,20 @@ use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
+use super::alerts::{self, ALERT_NOTE_V1};
 use super::directory::Resident;
 use super::sealed::SEALED_DESK_NOTE_V1;
 use super::{Directory, Note, WORD_LIFE, Whereabouts, abroad, crowds, gossip};
 use crate::border::Impasse;
 use crate::context::Context;
-use crate::custody::{Course, Sender, Stage};
+pub use crate::custody::DESK_NOTE_V1;
+use crate::custody::{Course, Move, Reason, Sender, Stage};
 use crate::mirror::ties::VOUCH_V1;
+use crate::safe::SAFE_V1;
 
 /// The first byte of an envelope: one signed note, which is only read, or a batch.
 const SIGNED_V1: u8 = 1;
 const BATCH_V2: u8 = 2;
-/// This one is about a call, and only for the node that is its home.
-pub const DESK_NOTE_V1: u8 = 4;
 /// A batch from a place that is [crowded](super::crowds).
 pub const CROWDED_V2: u8 = 16;
 
@@ -158,6 +159,13 @@ impl Whereabouts {
             Some((&DESK_NOTE_V1, _)) => {
                 cx.changes.desk_notes.push((envelope.to.home, *age, envelope.sealed.slice(1..)))
             }
+            Some((&ALERT_NOTE_V1, _)) => {
+                cx.changes.alert_letters.extend(alerts::read(envelope));
+                is_worth_keeping = false
+            }
+            Some((&SAFE_V1, _)) if !envelope.to.home.is_abroad() => {
+                cx.changes.safe_notes.push((*age, envelope.sealed.slice(1..)))
+            }
             Some((&SEALED_DESK_NOTE_V1, _)) if self.open_desk_note(cx, envelope).is_some() => {}
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
             _ if let Some((impasse, has_ended)) = Impasse::decode(&envelope.sealed) => {
@@ -187,7 +195,7 @@ impl Whereabouts {
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return false };
         let is_kept = self.open_note(cx, &bundle);
         if !is_kept {
-            cx.custody.discard(key);
+            cx.custody.apply_at(key, Move::End(Reason::Answered));
         }
         is_kept
     }

@@ -4,26 +4,22 @@
 //! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too. The mail may
 //! wait at another window, so the nodes at those are sent the notes as well.
 
-use std::time::Duration;
-
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Bundle, Call, Deferral, Kind, Lane, Route, Standing};
+use harbor_bundle::{Bundle, Lane, Standing};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
 use super::batches::pass_on;
-use crate::apps::is_spare;
+use super::spares::Original;
 use crate::border::{place_of_stranger, send_spare_abroad};
 use crate::context::Context;
-use crate::custody::{Course, Entry, Role, Stage};
+use crate::custody::{Course, Entry, Flag, Move, Role, Stage};
 use crate::transit::journey;
 
 /// Each costs a journey by radio.
 const MOST_WINDOWS: usize = 4;
-/// Mail of this age that is refused where its sender last saw the recipient goes to their keeper, who may know better.
-const STALE_HINT: Duration = Duration::from_secs(3600);
 
 impl Whereabouts {
     /// Reads another county's word for a shelter that has no route, as this node may keep spares for its visitors.
@@ -56,22 +52,8 @@ impl Whereabouts {
         } else {
             send_spares(cx, key, entry)
         };
-        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(is_done));
+        cx.custody.apply(entry.tag(key), Move::Mark(Flag::Detoured, is_done));
     }
-}
-
-/// The course of a bundle that has been refused for a while. Its keeper takes it back from a shelter that all its
-/// claimants have left. One that was sent to an heir, or on a hint, goes to whoever is the keeper now.
-pub fn take_back<D>(cx: &mut Context<D>, entry: &Entry, course: Course) -> Course {
-    let Some(keeper) = cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()) else { return course };
-    let has_left = cx.directory.claimants(entry.to).next().is_some()
-        && cx.directory.claimants(entry.to).all(|claimant| claimant.at != course.target);
-    let is_for_keeper = match course.stage {
-        Stage::Open => true,
-        Stage::Hinted if keeper != cx.me => entry.age(cx.custody.clock.second(cx.now)) >= STALE_HINT,
-        _ => has_left && !is_spare(entry) && keeper == cx.me,
-    };
-    if is_for_keeper { Course::to(keeper, Stage::Open) } else { course }
 }
 
 /// Whether it still waits to leave for an heir, although links lead to its home again.
@@ -102,23 +84,21 @@ pub fn passes_claimant<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) ->
 /// Sends a spare of a bundle that is refused, passing or astray, once, to each claimant whom IP reaches elsewhere than at its target.
 /// One who is attached here is shown it even if there is no room for that.
 pub fn serve_those_near<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) {
-    if entry.marks.has_detoured() || is_spare(entry) {
+    if entry.marks.has_detoured() {
         return;
     }
     let mut claimants = Vec::from_iter(cx.directory.claimants(entry.to));
     claimants.retain(|it| {
         it.at != entry.course.target && (it.app.is_some() || it.at != cx.me && is_near(cx, entry, it.at))
     });
-    let Some(bundle) = (!claimants.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten() else {
+    let Some(original) = (!claimants.is_empty()).then(|| Original::of(cx, key, entry)).flatten() else {
         return;
     };
-    // A call moves on to another desk by itself.
-    claimants
-        .retain(|it| Call::of(&bundle.envelope).is_none() && cx.take_in(spare(&bundle, it.at)).is_none());
+    claimants.retain(|it| !original.is_call() && cx.take_in(original.spare_for(it.at)).is_none());
     if claimants.is_empty() {
-        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
+        cx.custody.apply(entry.tag(key), Move::Mark(Flag::Detoured, true));
     } else {
-        cx.show_unstored(bundle);
+        cx.show_unstored(original.bundle);
     }
 }
 
@@ -175,30 +155,26 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
                 && (entry.lane != Lane::Bulk
                     || at.is_abroad() && cx.routes.outlook(cx.now, at) == Outlook::Fast)
     });
-    let bundle = (!places.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten();
-    // A call moves on to another desk by itself.
-    let Some(bundle) = bundle.filter(|bundle| Call::of(&bundle.envelope).is_none()) else { return false };
-    let sent = places.into_iter().filter(|&at| send_spare(cx, &bundle, at)).count();
+    let original = (!places.is_empty()).then(|| Original::of(cx, key, entry)).flatten();
+    let Some(original) = original.filter(|it| !it.is_call()) else { return false };
+    let sent = places.into_iter().filter(|&at| original.send_to(cx, at)).count();
     (0..sent).for_each(|_| cx.tally.count("detoured"));
     sent > 0
 }
 
 /// For a bundle at its keeper. If a home and all its heirs are gone, the county may be in several remnants, and an
 /// evacuee's notes may have come to another than her mail. So each sends a spare of both to the refuge, once.
-pub fn share_with_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Key> {
+pub fn share_with_refuge<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
     let (home, refuge) = (entry.to.home, cx.routes.graph().plan().region.refuge_of(entry.to.home));
     if refuge.is_empty() || home.is_abroad() || super::is_heir(cx, home) || entry.marks.has_detoured() {
         return None;
     }
     let is_found = cx.directory.claimants(entry.to).any(|it| cx.routes.has_route(cx.now, it.at));
     let gateway = refuge.into_iter().find(|&node| cx.routes.has_route(cx.now, node))?;
-    let bundle = cx.custody.bundle(cx.now, key).filter(|it| match entry.role {
-        Role::Note => super::crosses_borders(&it.envelope.sealed),
-        _ => !is_found && Call::of(&it.envelope).is_none(),
-    })?;
-    cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
-    let route = Route { trail: entry.trail.afresh(), ..Course::to(gateway, Stage::Open).onto(bundle.route) };
-    cx.take_in(Bundle { route, ..bundle })
+    let original =
+        Original::of(cx, key, entry).filter(|it| entry.role == Role::Note || !is_found && !it.is_call())?;
+    cx.custody.apply(entry.tag(key), Move::Mark(Flag::Detoured, true));
+    original.send_round(cx, Course::to(gateway, Stage::Open))
 }
 
 /// For a bundle at its keeper. A spare goes through a neighbour to each claimant in another part of this county. One that
@@ -213,14 +189,14 @@ pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Op
         let sent =
             doors.filter_map(|it| send_spare_abroad(cx, key, entry, Course::to(it, Stage::Open))).count();
         if let Some(place) = place {
-            let mut bundle = cx.custody.peek(cx.now, key).filter(|it| Call::of(&it.envelope).is_none())?;
-            bundle.route.trail = entry.trail.afresh();
-            cx.take_in(spare(&bundle, place))?;
+            let mut original = Original::of(cx, key, entry).filter(|it| !it.is_call())?;
+            original.bundle.route.trail = entry.trail.afresh();
+            cx.take_in(original.spare_for(place))?;
             cx.tally.count("sent_round");
         } else if sent == 0 {
             continue;
         }
-        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
+        cx.custody.apply(entry.tag(key), Move::Mark(Flag::Detoured, true));
     }
     Some(())
 }
@@ -234,26 +210,16 @@ pub fn is_for_visitor<D>(cx: &Context<D>, entry: &Entry, target: NodeId) -> bool
 }
 
 /// For such a bundle, which goes back abroad as her shelter has no route. A spare stays, where a stick can find it.
-pub fn keep_for_visitor<D: Disk>(cx: &mut Context<D>, key: Key, shelter: NodeId) -> Option<Key> {
-    let mut bundle = cx.custody.peek(cx.now, key)?;
+pub fn keep_for_visitor<D: Disk>(
+    cx: &mut Context<D>,
+    key: Key,
+    entry: &Entry,
+    shelter: NodeId,
+) -> Option<Key> {
+    let mut original = Original::of(cx, key, entry)?;
     // It may be an earlier spare that a repair has merged with.
-    if cx.custody.index.get(key)?.lane == Lane::Emergency {
-        bundle.route.standing = Standing::Fresh;
+    if entry.lane == Lane::Emergency {
+        original.bundle.route.standing = Standing::Fresh;
     }
-    cx.take_in(spare(&bundle, shelter))
-}
-
-/// False if there is no room for it.
-pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) -> bool {
-    cx.custody.take_in(cx.now, spare(bundle, place), || true).is_some()
-}
-
-pub fn spare(bundle: &Bundle, place: NodeId) -> Bundle {
-    let route = Course::to(place, Stage::Copy).onto(bundle.route.clone());
-    let deferral = match bundle.envelope.kind {
-        Kind::Emergency if bundle.lane() == Lane::Emergency => Deferral::NONE,
-        Kind::Emergency if route.deferral == Deferral::NONE => Deferral(1),
-        _ => route.deferral,
-    };
-    Bundle { route: Route { standing: Standing::Repair, deferral, ..route }, ..bundle.clone() }
+    cx.take_in(original.spare_for(shelter))
 }

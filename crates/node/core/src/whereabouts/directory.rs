@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::coverage::Coverage;
 use super::crowds::Crowds;
+use super::spares::SentRound;
 use super::{Note, WORD_LIFE};
 use crate::apps::AppId;
 use crate::border::{Impasses, Sightings};
@@ -32,6 +33,8 @@ pub struct Directory {
     residents: BTreeMap<Sender, Resident>,
     /// For the notes of visitors from abroad, until a keeper turns one down.
     tags: BTreeMap<Sender, PassTag>,
+    /// Of each home's residents and their stamps, kept up with each change.
+    sums: BTreeMap<NodeId, u64>,
     attached: usize,
     records_left: i64,
     /// So many are not for other homes' residents.
@@ -40,7 +43,11 @@ pub struct Directory {
     pub crowds: Crowds,
     pub impasses: Impasses,
     pub sightings: Sightings,
+    pub sent_round: SentRound,
 }
+
+/// What a home and its heirs compare of a resident: that home, and the stamp of their last move.
+type Line = (NodeId, u64);
 
 pub struct Resident {
     pub home: NodeId,
@@ -89,6 +96,10 @@ impl Resident {
         }
     }
 
+    pub(super) fn line(&self) -> Line {
+        (self.home, self.note.as_ref().map_or(0, |note| note.stamp_ms))
+    }
+
     pub fn signed(&self) -> Option<&Signed> {
         self.note.as_ref()?.signed.as_deref()
     }
@@ -127,6 +138,7 @@ impl Directory {
             me,
             residents: BTreeMap::new(),
             tags: BTreeMap::new(),
+            sums: BTreeMap::new(),
             attached: 0,
             records_left,
             own_records: records_left / 2,
@@ -134,6 +146,7 @@ impl Directory {
             crowds: Crowds::default(),
             impasses: Impasses::default(),
             sightings: Sightings::default(),
+            sent_round: SentRound::default(),
         }
     }
 
@@ -158,7 +171,9 @@ impl Directory {
             return Some(Some(record));
         }
         self.coverage.count(id, resident.digest(), 1);
+        let line = resident.line();
         let older = self.residents.insert(id, resident);
+        self.recount(id, older.as_ref().map(Resident::line), Some(line));
         self.coverage.count(id, older.as_ref().and_then(Resident::digest), -1);
         self.records_left -= i64::from(older.is_none());
         Some(older.and_then(|older| older.record))
@@ -244,6 +259,7 @@ impl Directory {
     fn forget<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
         let Some(resident) = self.residents.remove(&id) else { return };
         self.tags.remove(&id);
+        self.recount(id, Some(resident.line()), None);
         self.coverage.count(id, resident.digest(), -1);
         self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
     }
@@ -279,6 +295,7 @@ impl Directory {
         if self.residents.len() - self.attached > MAX_ABSENT {
             self.evict(store);
         }
+        let old_line = self.get(id).map(Resident::line);
         let resident = self.residents.entry(id).or_insert(Resident::new(home));
         let before = encode(id, resident);
         self.coverage.count(id, resident.digest(), -1);
@@ -296,6 +313,22 @@ impl Directory {
                 self.records_left -= i64::from(resident.record.is_some());
             }
             _ => {}
+        }
+        let line = resident.line();
+        self.recount(id, old_line, Some(line));
+    }
+
+    /// Two nodes have the same sum if they know the same of this home's residents.
+    pub fn sum(&self, home: NodeId) -> u64 {
+        self.sums.get(&home).copied().unwrap_or(0)
+    }
+
+    fn recount(&mut self, id: Sender, old: Option<Line>, new: Option<Line>) {
+        for (line, sign) in [(old, u64::MAX), (new, 1)] {
+            let Some((home, stamp_ms)) = line.filter(|_| old != new) else { continue };
+            let print = harbor_sync::print([id.0, stamp_ms.to_le_bytes()].as_flattened());
+            let sum = self.sum(home).wrapping_add(print.wrapping_mul(sign));
+            _ = if sum == 0 { self.sums.remove(&home) } else { self.sums.insert(home, sum) };
         }
     }
 
@@ -375,6 +408,9 @@ mod tests {
             directory.set_app(Instant::from_micros(number), id(number), None);
         }
         assert!(directory.residents.len() <= MAX_ABSENT + 1);
+        let mut recounted = Directory::new(directory.me, 0);
+        directory.after(None).for_each(|(&id, it)| recounted.recount(id, None, Some(it.line())));
+        assert_eq!(directory.sums, recounted.sums);
         assert!((0..1000).all(|number| directory.get(id(number)).is_some()));
     }
 }

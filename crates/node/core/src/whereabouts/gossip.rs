@@ -15,6 +15,7 @@ use super::directory::PARTS;
 use super::inquiries::Inquiry;
 use super::register::Word;
 use super::releases::Release;
+use super::standbys::Taken;
 use crate::border::{Impasse, review_impasses};
 use crate::context::Context;
 use crate::custody::Sender;
@@ -55,6 +56,7 @@ pub enum Message {
     StillNarrow,
     /// None has said so for a long time.
     Wide,
+    Taken(Address, Taken),
 }
 
 #[derive(Default)]
@@ -126,6 +128,7 @@ impl Message {
             Self::Register(..) => (Errand::Registers, false),
             Self::Release(..)
             | Self::Needless(..)
+            | Self::Taken(..)
             | Self::Inquiry(..)
             | Self::Impasse(_)
             | Self::Reached(_) => (Errand::Word, false),
@@ -204,6 +207,8 @@ impl Whereabouts {
             Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
             Ok(Message::Needless(to, id)) => super::releases::drop_needless(cx, to, id),
+            Ok(Message::Taken(to, taken)) if to.node == cx.me => taken.hear(cx),
+            Ok(Message::Taken(to, taken)) => to.send(cx, |to| Message::Taken(to, taken)),
             Ok(Message::Impasse(impasse)) => self.hear_impasse(cx, impasse),
             Ok(Message::Reached(county)) => self.end_impasses(cx, county),
             Ok(Message::Register(to, word)) if to.node == cx.me => self.hear_register(cx, word),

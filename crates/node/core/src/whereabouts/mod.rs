@@ -7,6 +7,7 @@
 
 pub mod abroad;
 pub mod addressing;
+pub mod alerts;
 mod announcing;
 pub mod batches;
 mod coverage;
@@ -19,6 +20,8 @@ mod passes;
 mod refreshing;
 mod register;
 pub mod releases;
+pub mod spares;
+pub mod standbys;
 
 use std::time::Duration;
 
@@ -66,6 +69,16 @@ impl From<Signed> for Note {
 fn is_heir<D>(cx: &Context<D>, home: NodeId) -> bool {
     let plan = cx.routes.graph().plan();
     plan.heirs(home).contains(&cx.me) || plan.region.heirs_abroad(home).contains(&cx.me)
+}
+
+/// An app that is put back to a backup can sign one stamp for two places, and its keeper may have heard of the other first.
+/// So a note for this node loses to its like. If she is here, her app is told of that, and signs a later one.
+fn break_tie<D>(cx: &Context<D>, id: Sender, note: Note) -> Note {
+    let held = cx.directory.get(id).and_then(|known| known.note.as_ref());
+    let is_tie = held.is_some_and(|it| (it.at, it.stamp_ms) == (cx.me, note.stamp_ms) && it.signed.is_some())
+        && abroad::local_name(cx, note.at) != cx.me
+        && note.signed.as_ref().is_none_or(|signed| signed.is_authentic());
+    if is_tie { Note { stamp_ms: note.stamp_ms.saturating_add(1), signed: None, ..note } } else { note }
 }
 
 pub struct Whereabouts {
@@ -169,6 +182,7 @@ impl Whereabouts {
 
     /// True if the note replaces the one known.
     fn learn<D: Disk>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId, note: Note) -> bool {
+        let note = break_tie(cx, id, note);
         let known = cx.directory.get(id);
         let rank = |note: &Note| (note.stamp_ms, note.signed.is_some());
         let held = known.filter(|known| known.note_holds(cx.now));

@@ -75,14 +75,15 @@ impl<'a, 'b, D> Shared<'a, 'b, D> {
     }
 
     fn sum(&self) -> Bytes {
-        Bytes::copy_from_slice(&harbor_sync::print(&post::encode(&self.prints())).to_le_bytes())
+        let sums = self.homes.into_iter().flatten().map(|home| self.cx.directory.sum(home));
+        Bytes::copy_from_slice(&sums.fold(0, u64::wrapping_add).to_le_bytes())
     }
 }
 
 impl<D> Table<Name> for Shared<'_, '_, D> {
     fn prints(&self) -> Vec<(Name, u64)> {
         let shared = self.cx.directory.after(None).filter(|(_, it)| self.homes.contains(&Some(it.home)));
-        shared.map(|(id, it)| (id.0, it.note.as_ref().map_or(0, |note| note.stamp_ms))).collect()
+        shared.map(|(id, it)| (id.0, it.line().1)).collect()
     }
 
     fn value(&mut self, name: Name) -> Option<Bytes> {

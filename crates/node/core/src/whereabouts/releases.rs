@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gossip::Message;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Record, Role, Sender};
+use crate::custody::{Entry, Move, Place, Reason, Record, Role, Sender};
 use crate::post::Address;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub(super) fn drop_needless<D: Disk>(cx: &mut Context<D>, to: Address, id: Bundl
         && (is_held_up(cx, &record.entry()) || to.node == cx.me && record.bundle.envelope.to.home.is_abroad())
     {
         cx.tally.count("released_on_the_way");
-        cx.custody.discard(key);
+        cx.custody.apply_at(key, Move::End(Reason::Released));
     }
     if to.node != cx.me {
         to.send(cx, |to| Message::Needless(to, id));
@@ -134,7 +134,7 @@ impl Release {
             && record.sender == Some(sender)
         {
             cx.tally.count("released_from_afar");
-            cx.custody.discard(key);
+            cx.custody.apply_at(key, Move::End(Reason::Released));
             pass_back(cx, sender, self.id);
         } else if !self.is_from_home && cx.directory.get(sender).is_some_and(|known| known.home == cx.me) {
             cx.changes.releases.insert(self);

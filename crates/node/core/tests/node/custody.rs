@@ -305,9 +305,10 @@ fn an_app_that_asks_is_told_whether_its_envelope_is_still_saved() {
     rig.detach(bob);
     let id = rig.post(ann, bob, Kind::Bulk).id();
     rig.run_s(1);
-    for (fault, answer) in
-        [(Rig::restart as fn(&mut Rig, usize), ToApp::Saved(id)), (Rig::wipe, ToApp::Lacks(id))]
-    {
+    for (fault, answer) in [
+        (Rig::restart as fn(&mut Rig, usize), ToApp::Saved { id, machines: 1 }),
+        (Rig::wipe, ToApp::Lacks(id)),
+    ] {
         fault(&mut rig, 0);
         rig.attach(ann, 0);
         rig.say(ann, ToNode::AskSaved(id));

@@ -248,27 +248,35 @@ fn a_photo_that_is_over_a_users_quota_seldom_holds_texts_up_and_is_saved_once_th
     }
 }
 
-/// Node 1 mirrors a text whose record at node 0 has been corrupted unnoticed. Its disk is then full for a moment.
+/// Node 1 has the second or the third copy of a text whose record at node 0 has been corrupted unnoticed. Its disk is then full for a moment.
 #[test]
 fn a_mirror_that_is_short_of_room_keeps_what_its_ward_can_no_longer_read() {
-    for (kind, bytes) in [(Kind::Normal, 8000), (Kind::Bulk, 100_000)] {
-        let mut rig = Rig::line(&[64; 2]);
-        let (ann, bob) = (rig.resident(0), rig.resident(0));
+    let messages = [(Kind::Normal, 8000), (Kind::Bulk, 100_000)];
+    for (is_third, (kind, bytes)) in
+        [false, true].into_iter().flat_map(|it| messages.map(|message| (it, message)))
+    {
+        let mut rig = Rig::line(&[64; 3][..2 + usize::from(is_third)]);
+        let (ann, bob) = (rig.resident(if is_third { 2 } else { 0 }), rig.resident(0));
         rig.detach(bob);
         let message = rig.seal(ann, bob, kind, bytes);
         rig.submit(ann, &message, None, false);
         rig.run_s(5);
-        rig.detach(ann);
+        match is_third {
+            true => drop(rig.kill(2)),
+            false => rig.detach(ann),
+        }
         rig.node(0).disk_mut().corrupt(1);
         rig.node(1).disk_mut().set_capacity(Some(0));
         rig.resident(1);
         rig.run_s(2);
         rig.node(1).disk_mut().set_capacity(None);
         rig.run_s(30);
-        assert_eq!(rig.tally(0, "store_corrupt_record"), 1);
+        // A second copy never gives way, so its ward is not asked to read its own.
+        assert!(!is_third || rig.tally(0, "store_corrupt_record") == 1);
         rig.attach(bob, 0);
         rig.run_s(30);
-        assert!(rig.apps[bob].copies_of(&message) > 0, "{kind:?}");
+        assert_eq!(rig.tally(0, "store_corrupt_record"), 1);
+        assert!(rig.apps[bob].copies_of(&message) > 0, "{kind:?}, third copy: {is_third}");
     }
 }
 
@@ -284,4 +292,30 @@ fn a_sender_at_a_gateway_whose_disk_is_full_gets_the_receipt_that_frees_it() {
     let receipt = rig.post(ben, ana, Kind::Receipt);
     rig.run_s(120);
     assert!(rig.status(0).store.failing && rig.apps[ana].copies_of(&receipt) > 0);
+}
+
+#[test]
+fn a_card_that_is_too_slow_to_answer_multiplies_no_mail() {
+    for (sync_s, reader_at) in [(19, 2), (25, 2), (25, 3), (70, 3)] {
+        let mut rig = Rig::line(&[64; 4]);
+        let (ann, bob, mut texts) = (rig.resident(0), rig.resident(reader_at), Vec::new());
+        for _ in 0..20 {
+            rig.stall_disk(2);
+            for _ in 0..sync_s {
+                let text = rig.post(ann, bob, Kind::Normal);
+                rig.run_ms(990);
+                // So its origin sends no repair. It goes on if node 1 has it by now.
+                rig.release(ann, text.id());
+                texts.push(text);
+            }
+            rig.free_disk(2);
+        }
+        rig.run_s(700);
+        let copies: usize = texts.iter().map(|text| rig.apps[bob].copies_of(text)).sum();
+        let count = texts.iter().filter(|text| rig.apps[bob].copies_of(text) > 0).count();
+        assert!(
+            count > 100 && copies < count / 4 * 5,
+            "{copies} of {count} with syncs of {sync_s} s, at {reader_at}"
+        );
+    }
 }

@@ -95,3 +95,22 @@ fn a_gateway_whose_disk_is_full_gets_the_foreseen_receipt_of_a_sender_who_has_le
     rig.run_s(120);
     assert_eq!(rig.tally(0, "released_by_receipt"), 1);
 }
+
+#[test]
+fn a_foresight_for_more_messages_keeps_the_receipts_of_the_last() {
+    let mut rig = Rig::line(&[64; 2]);
+    let [ana, ben] = [0, 1].map(|home| rig.resident(home));
+    let texts = [(); 2].map(|_| rig.post(ana, ben, Kind::Normal));
+    let receipts = [1, 2].map(|count| {
+        let receipt = rig.seal(ben, ana, Kind::Receipt, 17);
+        let messages = texts[..count].iter().map(Envelope::id).collect();
+        let receipts = vec![(ReceiptPrint::of(receipt.id()), 0..count as u8)];
+        rig.say(ana, ToNode::Foresee(Foresight { to: texts[0].to, messages, receipts }));
+        receipt
+    });
+    rig.run_s(1);
+    rig.detach(ana);
+    rig.submit(ben, &receipts[0], None, false);
+    rig.run_s(1);
+    assert_eq!(rig.tally(0, "released_by_receipt"), 1);
+}

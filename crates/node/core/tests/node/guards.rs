@@ -234,6 +234,7 @@ fn arbitrary_packets_stop_no_honest_message() {
                 train: rng
                     .random::<bool>()
                     .then(|| Train { earlier: Vec::new(), sealed: vec![0; 40].into() }),
+                reader: None,
             }),
         };
         rig.say(eve, packet);

@@ -218,8 +218,7 @@ fn a_photo_gets_across_a_slow_link_although_a_full_relay_keeps_coming_back() {
 }
 
 #[test]
-#[should_panic(expected = "his gateway does not have it")]
-fn known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient() {
+fn a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient() {
     let mut rig = Rig::line(&[64, 4]);
     let (ana, ben) = (rig.resident(0), rig.resident(1));
     rig.detach(ben);
@@ -229,4 +228,39 @@ fn known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_r
     rig.attach(ben, 1);
     rig.run_s(60);
     assert!(rig.apps[ben].copies_of(&photo) > 0, "his gateway does not have it");
+}
+
+#[test]
+fn a_file_that_is_nearly_as_large_as_its_recipients_store_goes() {
+    let mut rig = Rig::line(&[64, 4]);
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    let most = largest(rig.send(ana, ben, Class::Bulk, 5_000_000));
+    assert!(most > 3_500_000, "only a smaller file goes: {most} bytes");
+    let photo = rig.send(ana, ben, Class::Bulk, most).unwrap();
+    rig.run_s(5);
+    assert!(rig.apps[ben].copies_of(&photo) > 0);
+}
+
+#[test]
+fn files_that_a_small_gateway_cannot_store_reach_phones_that_are_on_for_a_moment_and_hold_up_no_text() {
+    let mut rig = Rig::line(&[64, 64, 4]);
+    let (ana, readers) = (rig.resident(0), [(); 3].map(|()| rig.resident(2)));
+    readers.iter().for_each(|&reader| rig.detach(reader));
+    let photos = readers.map(|reader| rig.send(ana, reader, Class::Bulk, 3_900_000).unwrap());
+    rig.run_s(60);
+    rig.kill(0);
+    rig.restart(2);
+    rig.run_s(2 * 3600);
+    let cai = rig.resident(2);
+    let text = rig.send(cai, readers[0], Class::Normal, 8000).unwrap();
+    rig.run_s(1);
+    assert!(rig.apps[cai].has_saved(&text));
+    for (reader, photo) in readers.into_iter().zip(&photos) {
+        rig.attach(reader, 2);
+        rig.run_s(5);
+        rig.detach(reader);
+        assert_eq!(rig.apps[reader].copies_of(photo), 1);
+    }
+    rig.run_s(3600);
+    assert_eq!(rig.held(1), 0, "the node before lets go of them");
 }

@@ -150,6 +150,7 @@ fn a_twin_who_stays_where_the_recipient_was_last_seen_takes_no_receipt() {
                 again: false,
                 seen_at,
                 train: None,
+                reader: None,
             }),
         );
         rig.run_s(if manner == Manner::Greedy { 1 } else { 3610 });
@@ -390,7 +391,61 @@ fn lie_at_a_wiped_home_and_then(
 }
 
 #[test]
-#[should_panic(expected = "its owner never got it")]
-fn known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of() {
+fn a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of() {
+    let cut_with_checks = |rig: &mut Rig| {
+        rig.checks_readers = true;
+        rig.cut(0);
+    };
+    lie_at_a_wiped_home(cut_with_checks, |_| {});
+    lie_at_a_wiped_home_and_then(
+        cut_with_checks,
+        |_| {},
+        |rig| {
+            rig.kill(0);
+            rig.restart(1);
+            let liar = rig.apps.len() - 1;
+            rig.attach(liar, 1);
+            rig.run_s(60);
+        },
+    );
+}
+
+#[test]
+fn a_lying_twin_destroys_no_such_message_that_has_come_by_radio() {
     lie_at_a_wiped_home(|rig| rig.cut(0), |_| {});
+}
+
+#[test]
+fn nor_after_a_restart_and_he_is_not_shown_it_again() {
+    lie_at_a_wiped_home_and_then(
+        |rig| rig.cut(0),
+        |_| {},
+        |rig| {
+            rig.kill(0);
+            rig.restart(1);
+            let liar = rig.apps.len() - 1;
+            rig.attach(liar, 1);
+            rig.run_s(60);
+            assert_eq!(rig.held(1), 0);
+            assert!(!rig.status(1).counts.contains_key("offered_to_twin"));
+        },
+    );
+}
+
+#[test]
+fn what_was_taken_on_an_unproven_word_goes_when_it_expires() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    let bytes_after = |rig: &mut Rig, checks_readers, wait_s| {
+        rig.checks_readers = checks_readers;
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(5);
+        rig.release(ann, text.id());
+        rig.run_s(wait_s);
+        rig.status(1).store.live_bytes
+    };
+    let usual = bytes_after(&mut rig, true, 60);
+    assert_eq!(bytes_after(&mut rig, true, 60), usual);
+    assert!(bytes_after(&mut rig, false, 60) > usual);
+    assert_eq!(bytes_after(&mut rig, true, 73 * 3600), usual);
 }

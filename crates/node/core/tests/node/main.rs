@@ -2,12 +2,14 @@
 #![allow(clippy::unwrap_used)]
 
 mod astray;
+mod batteries;
 mod borders;
 mod calls;
 mod clock;
 mod custody;
 mod exodus;
 mod failing_disks;
+mod floods;
 mod foreseen;
 mod full_stores;
 mod full_targets;
@@ -20,8 +22,11 @@ mod old_store;
 mod one_disk;
 mod paths;
 mod repeats;
+mod revoked;
 mod rig;
 mod room;
 mod slow;
+mod standbys;
 mod standoffs;
 mod sticks;
+mod trucks;

@@ -1,7 +1,10 @@
 //! A saved message outlives the loss of one disk.
 
 mod accounts;
+mod counts;
 mod files;
+mod lists;
+mod rolls;
 mod second_copies;
 
 use harbor_bundle::app::{ToApp, ToNode};
@@ -187,7 +190,7 @@ fn a_flood_of_changes_to_a_roster_costs_a_slow_link_little_and_its_last_outlives
     rig.run_s(30);
     let list = |number: u16| {
         bytes::Bytes::from(
-            [&[harbor_bundle::app::SINGLE_DEPOSIT], &number.to_be_bytes()[..], &[7; 5000]].concat(),
+            [&harbor_bundle::app::list_header(0)[..], &number.to_be_bytes()[..], &[7; 5000]].concat(),
         )
     };
     let before_bytes = rig.link_bytes;
@@ -374,14 +377,14 @@ fn a_wiped_gateway_does_not_count_on_the_node_that_a_visitor_left_long_ago() {
 }
 
 #[test]
-fn a_copy_that_gave_way_on_a_full_disk_serves_until_it_has_left_that_disk() {
+fn a_third_copy_that_gave_way_on_a_full_disk_serves_until_it_has_left_that_disk() {
     for wipes in 0..3 {
-        let mut rig = Rig::line(&[64; 2]);
-        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        let mut rig = Rig::line(&[64; 3]);
+        let (ann, bob) = (rig.resident(2), rig.resident(0));
         rig.detach(bob);
         let text = rig.post(ann, bob, Kind::Normal);
         rig.run_s(5);
-        rig.detach(ann);
+        rig.kill(2);
         rig.node(1).disk_mut().set_capacity(Some(0));
         rig.resident(1);
         rig.run_s(25);

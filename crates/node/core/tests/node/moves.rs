@@ -21,6 +21,20 @@ fn waiting_mail_follows_every_move() {
 }
 
 #[test]
+fn an_app_that_has_signed_one_stamp_for_two_places_is_told_to_sign_a_later_one() {
+    let mut rig = Rig::line(&[64; 3]);
+    let bob = rig.resident(0);
+    rig.cut(1);
+    rig.apps[bob].stamp_ms = Some(5);
+    rig.attach(bob, 1);
+    rig.run_s(5);
+    rig.attach(bob, 2);
+    rig.restore(1);
+    rig.run_s(60);
+    assert!(rig.apps[bob].heard.iter().any(|it| matches!(it, ToApp::WordOfNote { stamp_ms: 6, .. })));
+}
+
+#[test]
 fn a_note_crosses_a_healed_cut_and_outlives_a_wiped_home() {
     let mut rig = Rig::line(&[64; 2]);
     let (ann, bob) = (rig.resident(0), rig.resident(0));

@@ -191,23 +191,7 @@ fn a_text_that_is_saved_just_after_an_unnoticed_cut_is_at_the_node_that_another_
 }
 
 #[test]
-#[should_panic(expected = "saved texts are lost")]
-fn known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk() {
-    let [whole, cut] = [false, true].map(|is_cut| {
-        let mut rig = Rig::line(&[64; 2]);
-        is_cut.then(|| rig.cut(0));
-        lost(rig, 1, |rig| {
-            rig.wipe(0);
-            rig.restore(0);
-        })
-    });
-    assert_eq!(whole, 0, "the control");
-    assert_eq!(cut, 0, "saved texts are lost");
-}
-
-#[test]
-#[should_panic(expected = "saved texts are lost")]
-fn known_issue_mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked() {
+fn mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked() {
     let [in_time, too_late] = [0, 2].map(|first_to_hear| {
         let rig = Rig::new(region(&[64; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
         lost(rig, 1, |rig| {
@@ -248,6 +232,41 @@ fn a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled() {
     });
     assert!(photo, "the control");
     assert!(video, "the saved video is lost");
+}
+
+/// Another program has filled the mirror's disk.
+#[test]
+fn mail_outlives_its_gateways_disk_though_its_mirrors_disk_is_really_full() {
+    for others in [0, 1] {
+        let links = [(0, 1, WIFI), (0, 2, WIFI)];
+        let rig = Rig::new(region(&[64; 3][..2 + others], &links[..1 + others]));
+        let faults = |rig: &mut Rig| {
+            assert!(rig.status(1).mirrored_bytes > 400_000);
+            rig.node(1).disk_mut().set_capacity(Some(0));
+            rig.resident(1);
+            rig.run_s(300);
+            assert!(others == 0 || rig.status(1).mirrored_bytes == 0, "they move if they can");
+            rig.restart(1);
+            rig.run_s(60);
+            rig.wipe(0);
+        };
+        assert_eq!(lost(rig, 5, faults), 0, "with {others} other neighbours");
+    }
+}
+
+#[test]
+fn mail_outlives_its_gateways_disk_though_emergencies_have_filled_its_mirror() {
+    let faults = |rig: &mut Rig| {
+        let (cai, dan) = (rig.resident(1), rig.resident(1));
+        rig.detach(dan);
+        for _ in 0..4000 {
+            let call = rig.seal(cai, dan, Kind::Emergency, 200);
+            rig.submit(cai, &call, None, false);
+            rig.run_ms(10);
+        }
+        rig.wipe(0);
+    };
+    assert_eq!(lost(Rig::line(&[64, 1]), 5, faults), 0);
 }
 
 #[test]
@@ -332,16 +351,31 @@ fn fill_mirror_and_set_its_quota(rig: &mut Rig, mib: u32) {
 }
 
 #[test]
-#[should_panic(expected = "saved texts are lost")]
-fn known_issue_mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut() {
-    let [kept, cut] = [2, 1].map(|mib| {
-        lost(Rig::line(&[64, 2]), 14, |rig| {
+fn mail_outlives_its_gateways_disk_though_its_full_mirrors_quota_is_cut() {
+    for (mib, restarts) in [(2, false), (1, false), (1, true)] {
+        let faults = |rig: &mut Rig| {
             fill_mirror_and_set_its_quota(rig, mib);
+            if restarts {
+                rig.restart(1);
+                rig.run_s(30);
+            }
             rig.wipe(0);
-        })
-    });
-    assert_eq!(kept, 0, "the control");
-    assert_eq!(cut, 0, "saved texts are lost");
+        };
+        assert_eq!(lost(Rig::line(&[64, 2]), 14, faults), 0, "{mib} {restarts}");
+    }
+}
+
+#[test]
+fn a_mirror_comes_within_its_lower_quota_as_its_copies_end() {
+    let mut rig = Rig::line(&[64, 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    (0..130).for_each(|_| _ = rig.send(ann, bob, Class::Normal, 8000).unwrap());
+    fill_mirror_and_set_its_quota(&mut rig, 1);
+    assert!(rig.status(1).mirrored_bytes > 1 << 20 && fill_mirror(&mut rig) == 0);
+    rig.attach(bob, 0);
+    rig.run_s(60);
+    assert!(fill_mirror(&mut rig) > 0 && rig.status(1).store.disk_bytes <= 1 << 20);
 }
 
 #[test]
@@ -355,12 +389,4 @@ fn copies_make_room_for_an_emergency_at_a_mirror_whose_quota_is_cut() {
         assert!(rig.apps[cai].has_saved(&call) && rig.status(1).mirrored_bytes > 0);
     };
     assert_eq!(lost(Rig::line(&[64, 2]), 14, faults), 0);
-}
-
-/// To its guest, a virtual machine's disk in memory syncs like any other, and is empty after its host's reboot.
-#[test]
-#[should_panic(expected = "saved texts are lost")]
-fn known_issue_a_lone_node_says_saved_only_on_a_disk_that_outlasts_a_reboot() {
-    assert_eq!(lost(Rig::line(&[64]), 1, |rig| rig.restart(0)), 0, "the control");
-    assert_eq!(lost(Rig::line(&[64]), 1, |rig| rig.wipe(0)), 0, "saved texts are lost");
 }

@@ -10,7 +10,7 @@ use harbor_stack::Atlas;
 use harbor_stack::Input;
 use harbor_store::Faults;
 
-use crate::rig::{FIBER, Rig, WIFI, region};
+use crate::rig::{FIBER, Manner, Rig, WIFI, region};
 
 #[test]
 fn an_emergency_goes_around_a_silent_cut_before_the_cut_is_known() {
@@ -131,6 +131,8 @@ fn an_emergency_that_cannot_leave_is_reported_with_its_cause() {
     };
     let mut rig = Rig::new(region(&[64; 2], &[(0, 1, WIFI)]));
     let (ann, bob) = (rig.resident(0), rig.resident(1));
+    // Once he had taken it, the node would answer for it.
+    rig.apps[bob].manner = Manner::Silent;
     rig.node(1).disk_mut().set_faults(Faults { writes: true, ..Faults::default() });
     let emergency = rig.post(ann, bob, Kind::Emergency);
     rig.run_s(10);

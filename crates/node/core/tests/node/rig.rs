@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use harbor_bundle::app::{Attach, Challenge, Delivery, Packet, Refusal, Submit, ToApp, ToNode};
-use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, Lifetime, ResidentKey, Whereabouts};
+use harbor_bundle::{
+    BundleId, Class, Envelope, Instant, Kind, Lifetime, ReaderCheck, ResidentKey, Whereabouts,
+};
 use harbor_region::{Division, LinkId, NodeId, NodeKeys, OperatorKey, Plan, Region};
 use harbor_stack::Atlas;
 use harbor_stack::{AppConnection, Config, Input, Output, Stack, Status};
@@ -54,6 +56,8 @@ pub struct Rig {
     pub apps: Vec<App>,
     /// All that nodes have written to links.
     pub link_bytes: usize,
+    /// Otherwise mail is as it would be after a hop by radio.
+    pub checks_readers: bool,
 }
 
 pub struct App {
@@ -61,8 +65,12 @@ pub struct App {
     pub home: NodeId,
     pub node: Option<usize>,
     note: Option<Whereabouts>,
+    /// For its next notes, in place of the time.
+    pub stamp_ms: Option<u64>,
     pub manner: Manner,
+    /// All but the standing leave, of which the latest is kept.
     pub heard: Vec<ToApp>,
+    pub leave: Option<harbor_bundle::app::StandingLeave>,
     sent: u32,
 }
 
@@ -98,7 +106,17 @@ impl App {
     }
 
     pub fn has_saved(&self, envelope: &Envelope) -> bool {
-        self.heard.contains(&ToApp::Saved(envelope.id()))
+        !self.counts_of(envelope).is_empty()
+    }
+
+    /// On how many machines it has been told that this is saved, each time.
+    pub fn counts_of(&self, envelope: &Envelope) -> Vec<u8> {
+        let wanted = envelope.id();
+        let count = |word: &ToApp| match *word {
+            ToApp::Saved { id, machines } if id == wanted => Some(machines),
+            _ => None,
+        };
+        self.heard.iter().filter_map(count).collect()
     }
 }
 
@@ -131,6 +149,7 @@ impl Rig {
             stalled: BTreeMap::new(),
             apps: Vec::new(),
             link_bytes: 0,
+            checks_readers: false,
         };
         (0..count).for_each(|node| rig.start(node, MemoryDisk::default()));
         rig.run_s(6);
@@ -321,8 +340,10 @@ impl Rig {
             home: NodeId::at(home),
             node: None,
             note: None,
+            stamp_ms: None,
             manner,
             heard,
+            leave: None,
             sent: 0,
         });
         self.apps.len() - 1
@@ -365,8 +386,12 @@ impl Rig {
                 let last = app.note.map_or(app.home, |note| note.at);
                 let previous = (last != challenge.node).then_some(last);
                 if previous.is_some() {
-                    app.note =
-                        Some(Whereabouts::sign(&app.signing, app.home, challenge.node, self.now.as_micros()));
+                    app.note = Some(Whereabouts::sign(
+                        &app.signing,
+                        app.home,
+                        challenge.node,
+                        app.stamp_ms.unwrap_or(self.now.as_micros()),
+                    ));
                 }
                 let proof = challenge.prove(&app.signing, app.home);
                 Some(ToNode::Attach(Box::new(Attach {
@@ -385,7 +410,10 @@ impl Rig {
             (ToApp::Deliver(it), _) => Some(ToNode::Taken(it.number)),
             _ => None,
         };
-        app.heard.push(word);
+        match word {
+            ToApp::Leave(leave) => app.leave = leave,
+            word => app.heard.push(word),
+        }
         answer.into_iter().for_each(|answer| self.say(index, answer));
     }
 
@@ -404,6 +432,7 @@ impl Rig {
     }
 
     pub fn submit(&mut self, from: usize, envelope: &Envelope, request: Option<u64>, again: bool) {
+        let reader = self.apps.iter().find(|app| app.owns(envelope));
         let submit = Submit {
             request,
             envelope: envelope.clone(),
@@ -411,6 +440,9 @@ impl Rig {
             again,
             seen_at: None,
             train: None,
+            reader: reader
+                .filter(|_| self.checks_readers)
+                .map(|app| ReaderCheck::of(envelope.id(), &app.key())),
         };
         self.say(from, ToNode::Submit(submit));
     }

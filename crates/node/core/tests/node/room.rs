@@ -94,13 +94,14 @@ fn every_emergency_finds_room_at_every_node_and_a_flood_leaves_some_for_a_first_
                 // They have left this node, so its copies can make room for more.
                 let saved = std::mem::take(&mut rig.apps[pest].heard);
                 for word in saved.into_iter().filter(|_| rig.apps[to].home.index() > 0).collect::<Vec<_>>() {
-                    if let ToApp::Saved(id) = word {
+                    if let ToApp::Saved { id, .. } = word {
                         rig.say(pest, ToNode::Release(id));
                     }
                 }
                 rig.run_s(5);
             }
-            assert!(percent_full(&rig, 0) >= 80, "seed {seed}");
+            let copies_percent = (rig.status(0).mirrored_bytes * 100) >> 20;
+            assert!(percent_full(&rig, 0) + copies_percent >= 80, "seed {seed}");
             let newcomer = rig.resident(0);
             let call = rig.send(newcomer, desk, Class::Emergency, 199).unwrap();
             rig.run_s(2);

@@ -90,8 +90,7 @@ fn an_import_at_a_hung_disk_says_so() {
 }
 
 #[test]
-#[should_panic(expected = "it is still listed")]
-fn known_issue_an_emergency_that_a_stick_has_delivered_is_not_listed_as_stuck() {
+fn an_emergency_that_was_copied_for_a_stick_is_listed_as_that_and_hides_no_other() {
     let mut rig = Rig::new(region(&[16, 16], &[(0, 1, FIBER)]));
     let (ana, ben) = (rig.resident(0), rig.resident(1));
     rig.cut(0);
@@ -102,5 +101,48 @@ fn known_issue_an_emergency_that_a_stick_has_delivered_is_not_listed_as_stuck() 
     assert_eq!(rig.apps[ben].copies_of(&sent), 1);
     rig.run_s(600);
     let now = rig.now;
-    assert_eq!(rig.node(0).stuck_emergency(now), None, "it is still listed");
+    let stuck = rig.node(0).stuck_emergency(now).unwrap();
+    assert_eq!(
+        stuck.reason,
+        "no link or radio leads there, but it was copied for a stick 10 min ago, with no word since"
+    );
+    assert!(
+        harbor_node::Stuck::explain(stuck.hindrance as u8)
+            .ends_with("copied for a stick, with no word since")
+    );
+
+    rig.post(ana, ben, Kind::Emergency);
+    rig.run_s(60);
+    let now = rig.now;
+    assert_eq!(rig.node(0).stuck_emergency(now).unwrap().reason, "no link or radio leads there");
+}
+
+#[test]
+fn an_emergency_that_was_copied_for_a_stick_is_listed_as_that_after_a_restart() {
+    let mut rig = Rig::new(region(&[16, 16], &[(0, 1, FIBER)]));
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    rig.cut(0);
+    rig.run_s(60);
+    let sent = rig.post(ana, ben, Kind::Emergency);
+    rig.run_s(60);
+    carry(&mut rig, 0, 1);
+    for minutes in [10, 21] {
+        rig.restart(0);
+        rig.run_s(630);
+        let now = rig.now;
+        let stuck = rig.node(0).stuck_emergency(now).unwrap();
+        assert_eq!(stuck.hindrance, harbor_node::Hindrance::Stick);
+        let words = |said| format!("it was copied for a stick at least {said} min ago, with no word since");
+        assert!((1..=minutes).any(|said| stuck.reason.ends_with(&words(said))), "{}", stuck.reason);
+    }
+    rig.attach(ana, 0);
+    rig.release(ana, sent.id());
+    rig.run_s(60);
+    // A removal is durable only with the next sync.
+    rig.post(ana, ben, Kind::Normal);
+    rig.run_s(1);
+    let (mut left, config) = (0, harbor_store::Config { quota_bytes: u64::MAX, seed: 0 });
+    let disk = rig.kill(0);
+    harbor_store::Store::open(disk, config, |_, record| left += u32::from(record[0] == 0x1c)).unwrap();
+    assert_eq!(left, 0, "the remark goes with its emergency");
 }

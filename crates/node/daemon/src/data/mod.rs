@@ -43,6 +43,11 @@ use reader::Reader;
 use roll::Roll;
 use writer::Writer;
 
+/// A small append is not waited for while the disk has ample room. No card fills that much in the time that a reading lasts.
+const MOST_TRUSTED_BYTES: usize = 64 << 10;
+const AMPLE_BYTES: u64 = 256 << 20;
+const AMPLE_LASTS: Duration = Duration::from_millis(500);
+
 /// How often a folder that could not be opened is tried again.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 /// A start waits this long for a disk that does not answer, and then goes on without it until it does.
@@ -73,6 +78,8 @@ pub(crate) struct DataFolder {
     /// Raised from a read that hangs until the next that finds none still hanging.
     hang: Concern,
     read_faults: ReadFaults,
+    /// The last reading of the free room, if that was ample.
+    ample: std::cell::Cell<Option<(std::time::Instant, u64)>>,
 }
 
 /// The folder, and what is noted of it elsewhere.
@@ -119,6 +126,8 @@ struct Watch {
     was_full: AtomicBool,
     /// The same for a read at the opening.
     read_has_hung: AtomicBool,
+    /// The store has synced, and nothing has failed since.
+    is_well: AtomicBool,
 }
 
 impl Site {
@@ -147,12 +156,14 @@ impl DataFolder {
             replaced: replaced.clone(),
             was_full: false.into(),
             read_has_hung: false.into(),
+            is_well: false.into(),
         });
         let folder = |disk| Self {
             disk,
             watch: watch.clone(),
             damage: problems.concern("store_files", &name),
             hang: problems.concern("store_files", &name),
+            ample: None.into(),
             read_faults: ReadFaults::new(problems.concern("store_files", &name)),
         };
         let (error, awaited) = match Opened::within_patience(site.clone()) {
@@ -186,24 +197,31 @@ impl DataFolder {
         open(folder(None)).context("cannot start without a store")
     }
 
-    /// Starts the sync that the store asked for. The job blocks, and says whether it succeeded.
-    pub fn begin_sync(&mut self) -> impl FnOnce() -> bool + Send + use<> {
-        let (job, watch) = (self.disk.as_mut().map(Opened::begin_sync), self.watch.clone());
-        move || {
-            let Some(job) = job else { return false };
-            match watch.note("sync", job()) {
-                Ok(()) => true,
-                Err(error) => {
-                    watch.was_full.store(harbor_store::is_full(&error), Ordering::Relaxed);
-                    false
-                }
+    /// Starts the sync that the store asked for. Another thread calls `done` with whether it succeeded.
+    pub fn sync(&mut self, done: impl FnOnce(bool) + Send + 'static) {
+        let Some(disk) = &mut self.disk else { return drop(tokio::task::spawn_blocking(|| done(false))) };
+        // The store deletes no file while a sync runs.
+        let (watch, site, files) = (self.watch.clone(), disk.site.clone(), std::mem::take(&mut disk.unnoted));
+        disk.writer.sync(move |outcome| {
+            site.roll.add(&files);
+            let outcome = watch.note("sync", outcome);
+            if let Err(error) = &outcome {
+                watch.was_full.store(harbor_store::is_full(error), Ordering::Relaxed);
             }
-        }
+            done(outcome.is_ok());
+        });
+    }
+
+    /// Call it at the end of each turn.
+    pub fn flush(&mut self) {
+        self.disk.iter_mut().for_each(|disk| disk.writer.flush());
     }
 
     /// A sync that succeeds is no proof of this, as it may be of a few records that pass the rest.
     pub fn note_store_is_well(&self) {
-        self.watch.concern.clear();
+        if !self.watch.is_well.swap(true, Ordering::Relaxed) {
+            self.watch.concern.clear();
+        }
     }
 
     fn write(
@@ -253,17 +271,6 @@ impl Opened {
             ))
         })
     }
-
-    /// The store deletes no file while a sync runs.
-    fn begin_sync(&mut self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
-        let (sync, site, files) =
-            (self.writer.begin_sync(), self.site.clone(), std::mem::take(&mut self.unnoted));
-        move || {
-            let outcome = sync();
-            site.roll.add(&files);
-            outcome
-        }
-    }
 }
 
 impl Drop for Opened {
@@ -289,6 +296,7 @@ fn no_answer() -> io::Error {
 impl Watch {
     fn note(&self, verb: &str, outcome: io::Result<()>) -> io::Result<()> {
         outcome.inspect_err(|error| {
+            self.is_well.store(false, Ordering::Relaxed);
             self.concern.raise(format_args!("cannot {verb}, so only emergencies pass, unsaved: {error}"));
             self.notice_loss(error);
         })
@@ -346,6 +354,14 @@ impl Disk for DataFolder {
             disk.unnoted.push(file);
         }
         let bytes = bytes.to_vec();
+        // The store makes room best if it hears at once that a write has found none.
+        let is_trusted = bytes.len() <= MOST_TRUSTED_BYTES
+            && self.watch.is_well.load(Ordering::Relaxed)
+            && self.free_bytes().is_some_and(|free| free >= AMPLE_BYTES);
+        if let Some(disk) = self.disk.as_mut().filter(|disk| is_trusted && !disk.is_forgetful) {
+            disk.writer.append_on_trust(file, bytes);
+            return Ok(());
+        }
         self.write(move |disk| disk.append(file, &bytes))
     }
 
@@ -394,8 +410,14 @@ impl Disk for DataFolder {
     }
 
     fn free_bytes(&self) -> Option<u64> {
+        let is_well = self.watch.is_well.load(Ordering::Relaxed);
+        if let Some((_, bytes)) = self.ample.get().filter(|(at, _)| is_well && at.elapsed() < AMPLE_LASTS) {
+            return Some(bytes);
+        }
         let disk = rustix::fs::statvfs(&self.disk.as_ref()?.site.path).ok()?;
-        Some(disk.f_bavail * disk.f_frsize)
+        let bytes = disk.f_bavail * disk.f_frsize;
+        self.ample.set((bytes >= AMPLE_BYTES).then(|| (std::time::Instant::now(), bytes)));
+        Some(bytes)
     }
 
     fn set_reserve(&mut self, bytes: u64) {

@@ -12,7 +12,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use harbor_region::delta::LARGEST_SPREAD_PLAN_BYTES;
-use harbor_region::{LinkId, NodeKeys};
+use harbor_region::{LinkId, NodeKeys, Plan};
 use harbor_stack::Input;
 use harbor_status::overview::{self, Overview};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,6 +26,7 @@ use crate::event::Event;
 use crate::names::Names;
 use crate::problems::Problems;
 use crate::setup::Setup;
+use crate::updates::{self, Updates};
 
 /// The first byte from a neighbour that has a plan to give, and wants to be asked. No TCPCL or question begins with it.
 const ASK_ME: u8 = 1;
@@ -50,6 +51,7 @@ pub(crate) struct Courier {
     remote: Remote,
     keys: NodeKeys,
     names: Names,
+    updates: Updates,
     visits: Arc<Semaphore>,
 }
 
@@ -59,7 +61,9 @@ type Carried = Option<([u64; 2], Instant)>;
 /// Waits for the first byte of a connection that was accepted.
 pub(crate) async fn is_visit(stream: &TcpStream) -> bool {
     let mut first = [0];
-    overview::is_asking(stream).await || stream.peek(&mut first).await.is_ok_and(|_| first == [ASK_ME])
+    overview::is_asking(stream).await
+        || updates::is_calling(stream).await
+        || stream.peek(&mut first).await.is_ok_and(|_| first == [ASK_ME])
 }
 
 /// Any later plans that the neighbours run. A node can't tell that its disks are old, so each start asks before it
@@ -95,13 +99,42 @@ async fn ask(stream: TcpStream, keys: &NodeKeys, serial: u64, most_bytes: usize)
     Ok(overview::ask(stream, keys, (serial, &Default::default()), most_bytes).await?.overview)
 }
 
+/// For a command that holds the gossip key: the plan that the node with this port for links runs, if that is later than `serial`.
+pub async fn fetch_plan(address: &str, keys: &NodeKeys, serial: u64) -> anyhow::Result<Option<Bytes>> {
+    let stream = timeout(PATIENCE, TcpStream::connect(address)).await.context("no answer")??;
+    Ok(ask(stream, keys, serial, LARGEST_ANSWER_BYTES).await?.signed_plan)
+}
+
+/// The reverse. The node says nothing of whether it takes the plan.
+pub async fn offer_plan(
+    address: &str,
+    keys: &NodeKeys,
+    signed: Bytes,
+    plan: Arc<Plan>,
+) -> anyhow::Result<()> {
+    let mut stream = timeout(PATIENCE, TcpStream::connect(address)).await.context("no answer")??;
+    stream.write_u8(ASK_ME).await?;
+    overview::answer(stream, keys, async { Ok(only_plan(signed, plan)) }).await
+}
+
+fn only_plan(signed: Bytes, plan: Arc<Plan>) -> (Overview, Arc<Plan>) {
+    let (borders, heard) = Default::default();
+    (
+        Overview { plan_serial: plan.serial, held_serial: None, borders, signed_plan: Some(signed), heard },
+        plan,
+    )
+}
+
 impl Courier {
-    pub fn new(remote: Remote, keys: NodeKeys, names: Names) -> Self {
-        Self { remote, keys, names, visits: Arc::new(Semaphore::new(VISITS_AT_ONCE)) }
+    pub fn new(remote: Remote, keys: NodeKeys, names: Names, updates: Updates) -> Self {
+        Self { remote, keys, names, updates, visits: Arc::new(Semaphore::new(VISITS_AT_ONCE)) }
     }
 
     /// For a connection that [`is_visit`]. If it fails, the neighbour comes again.
     pub async fn receive(&self, mut stream: TcpStream) -> anyhow::Result<()> {
+        if updates::is_calling(&stream).await {
+            return self.updates.answer(stream).await;
+        }
         let _turn = timeout(PATIENCE, self.visits.acquire()).await??;
         if overview::is_asking(&stream).await {
             return self.give(stream).await;
@@ -176,16 +209,7 @@ impl Courier {
     async fn give(&self, stream: TcpStream) -> anyhow::Result<()> {
         let plan = async {
             let Setup { plan, keepsake, .. } = self.remote.ask(Event::Setup).await?;
-            Ok((
-                Overview {
-                    plan_serial: plan.serial,
-                    held_serial: None,
-                    borders: Vec::new(),
-                    signed_plan: Some(keepsake.signed),
-                    heard: Vec::new(),
-                },
-                plan,
-            ))
+            Ok(only_plan(keepsake.signed, plan))
         };
         overview::answer(stream, &self.keys, plan).await
     }

@@ -81,8 +81,15 @@ async fn long_packets_that_never_finish_hold_up_no_short_one() -> anyhow::Result
         lifetime: Lifetime::DEFAULT,
         sealed: vec![0; 1 << 20].into(),
     };
-    let file =
-        Submit { request: None, envelope, age: Default::default(), again: false, seen_at: None, train: None };
+    let file = Submit {
+        request: None,
+        envelope,
+        age: Default::default(),
+        again: false,
+        seen_at: None,
+        train: None,
+        reader: None,
+    };
     let mut stalled = Vec::new();
     for turn in 0..8 {
         let mut connection = connect(&address).await?;

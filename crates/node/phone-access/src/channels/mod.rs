@@ -26,8 +26,8 @@ use self::tunnel::Tunnel;
 
 /// No secret. ICE demands one, of at least 22 characters.
 pub const ICE_PASSWORD: &str = "harborreachdatachannel1";
-/// Twice what the busiest shelter is expected to bring.
-const MOST_SESSIONS: usize = 4096;
+/// As many as a gateway has seats for apps.
+const MOST_SESSIONS: usize = 8192;
 /// More phones wait their turn, as a browser asks again.
 const HANDSHAKES_AT_ONCE: usize = 128;
 /// So that one broken phone can't take all of those.

@@ -22,8 +22,9 @@ const PARTS: [(&str, &str, [&str; 5], &str); 4] = [
             "<u>Call for help.</u> Press <b>Emergency</b>, say where you are and what has happened, and press \
              <b>Send emergency text</b>. Until you see <b>Taken by a person</b>, try any other way to get help too.",
             "<u>Tell your family.</u> Press <b>I’m safe</b>, choose who, and press <b>Send</b>. A message is on \
-             their phone once it says <b>Delivered</b>. That can take hours.",
-            "<u>Keep the app on screen.</u> It gets answers and alerts only while it is open.",
+             their phone once it says <b>Delivered</b>. That can take hours. With no card, press <b>Find someone</b>.",
+            "<u>Keep the app on screen.</u> It gets answers and alerts only while it is open. On Android, install ntfy \
+             before the storm, and here press <b>Settings</b> and <b>Ring when this page is closed</b>.",
         ],
         "A language model made the translations, and no person has checked them.",
     ),
@@ -39,8 +40,9 @@ const PARTS: [(&str, &str, [&str; 5], &str); 4] = [
              <b>Enviar texto de emergencia</b>. Hasta que vea <b>Tomada por una persona</b>, pida ayuda también por \
              otros medios.",
             "<u>Avise a su familia.</u> Pulse <b>Estoy bien</b>, elija a quién y pulse <b>Enviar</b>. El mensaje \
-             llegó a su destino cuando dice <b>Entregado</b>. Puede tardar horas.",
-            "<u>Deje la aplicación en pantalla.</u> Solo recibe respuestas y alertas mientras está abierta.",
+             llegó a su destino cuando dice <b>Entregado</b>. Puede tardar horas. Sin tarjeta, pulse <b>Buscar a alguien</b>.",
+            "<u>Deje la aplicación en pantalla.</u> Solo recibe respuestas y alertas mientras está abierta. \
+             En Android, instale ntfy antes de la tormenta y aquí pulse <b>Ajustes</b> y <b>Sonar con esta página cerrada</b>.",
         ],
         "Esta traducción la hizo un modelo de lenguaje (IA), y ninguna persona la ha revisado.",
     ),
@@ -55,8 +57,9 @@ const PARTS: [(&str, &str, [&str; 5], &str); 4] = [
             "<u>Mande sekou.</u> Peze <b>Ijans</b>, di kote ou ye ak sa k pase, epi peze <b>Voye mesaj ijans lan</b>. \
              Toutotan ou poko wè <b>Yon moun pran l</b>, eseye nenpòt lòt fason pou jwenn èd tou.",
             "<u>Bay fanmi ou nouvèl.</u> Peze <b>Mwen anfòm</b>, chwazi ki moun, epi peze <b>Voye</b>. Mesaj la sou \
-             telefòn yo lè li make <b>Rive</b>. Sa ka pran plizyè èdtan.",
-            "<u>Kite aplikasyon an sou ekran an.</u> Se sèlman lè li louvri li resevwa repons ak alèt.",
+             telefòn yo lè li make <b>Rive</b>. Sa ka pran plizyè èdtan. San kat, peze <b>Chèche yon moun</b>.",
+            "<u>Kite aplikasyon an sou ekran an.</u> Se sèlman lè li louvri li resevwa repons ak alèt. \
+             Sou Android, enstale ntfy anvan tanpèt la, epi isit la peze <b>Reglaj</b> ak <b>Sonnen lè paj sa a fèmen</b>.",
         ],
         "Se yon modèl lang (IA) ki fè tradiksyon sa a, epi okenn moun pa verifye l.",
     ),
@@ -71,8 +74,9 @@ const PARTS: [(&str, &str, [&str; 5], &str); 4] = [
             "<u>求助：</u>按“<b>紧急求助</b>”，写明您在哪里、发生了什么，再按“<b>发送紧急消息</b>”。\
              在看到“<b>已有人接手</b>”之前，请同时尝试其他求助方式。",
             "<u>向家人报平安：</u>按“<b>我平安</b>”，选择收件人，再按“<b>发送</b>”。\
-             显示“<b>已送达</b>”时，消息才到了对方的手机上。这可能需要几个小时。",
-            "<u>让应用保持在屏幕上：</u>只有应用打开时，才能收到回复和警报。",
+             显示“<b>已送达</b>”时，消息才到了对方的手机上。这可能需要几个小时。没有名片时，请按“<b>寻人</b>”。",
+            "<u>让应用保持在屏幕上：</u>只有应用打开时，才能收到回复和警报。Android 用户可在风暴前安装 ntfy，\
+             再在这里按“<b>设置</b>”和“<b>页面关闭时也响铃</b>”。",
         ],
         "此译文由语言模型（AI）生成，未经人工校对。",
     ),

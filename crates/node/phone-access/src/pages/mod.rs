@@ -1,5 +1,6 @@
 //! Serves the walk-up page on the app port, to whatever asks for no WebSocket.
 
+mod board;
 mod handout;
 mod notices;
 mod pacing;
@@ -19,11 +20,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
+pub use self::board::PublicAlert;
 pub use self::handout::handout;
 pub use self::notices::poster;
 use self::pacing::{Downloads, Pacer};
 use self::routes::{Ends, Routes};
 use crate::Seats;
+use crate::bells::{self, Bells, Look};
 
 /// A browser opens six for the page and then one for the model, so this is 400 phones loading at once.
 const MOST_CONNECTIONS: usize = 2400;
@@ -44,56 +47,85 @@ const RELEASE_EVERY: Duration = Duration::from_secs(10);
 pub struct Place {
     pub node_name: String,
     pub signed_plan: Bytes,
+    /// The notice board in JSON, for those who have no identity yet.
+    pub notices: Bytes,
+    /// For them too.
+    pub alerts: Arc<[PublicAlert]>,
+    pub can_call: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Wish {
+    Page,
+    Bell,
 }
 
 /// Pages are served until its last clone is dropped.
 #[derive(Clone)]
-pub struct Pages(mpsc::Sender<std::net::TcpStream>);
+pub struct Pages(mpsc::Sender<(Wish, std::net::TcpStream)>);
 
 impl Pages {
     /// A connection that is being served has two.
-    pub const MOST_DESCRIPTORS: usize = 2 * MOST_CONNECTIONS + HANDED_OVER;
+    pub const MOST_DESCRIPTORS: usize = 2 * MOST_CONNECTIONS + HANDED_OVER + bells::MOST_LISTENERS;
 
-    /// It keeps no more than `descriptors` open.
-    pub fn start(place: watch::Receiver<Place>, descriptors: usize) -> io::Result<Self> {
+    /// It keeps no more than `descriptors` open. While any bell is listening, it asks `looks` what mail waits.
+    pub fn start(
+        place: watch::Receiver<Place>,
+        descriptors: usize,
+        looks: mpsc::Sender<Look>,
+    ) -> io::Result<Self> {
         let share =
             |most: usize| (most * descriptors.min(Self::MOST_DESCRIPTORS) / Self::MOST_DESCRIPTORS).max(1);
         let ((sender, streams), seats) =
             (mpsc::channel(share(HANDED_OVER)), Seats::new(share(MOST_CONNECTIONS)));
-        crate::on_own_thread("pages", || serve(streams, seats, Arc::new(Routes::new(place))))?;
+        let bells = Bells::new(place.clone(), share(bells::MOST_LISTENERS));
+        crate::on_own_thread("pages", || {
+            let serving = serve(streams, seats, Arc::new(Routes::new(place)), bells.clone());
+            async {
+                tokio::select! { () = serving => {}, () = bells.follow(looks) => {} }
+            }
+        })?;
         Ok(Self(sender))
     }
 
-    /// Gives the connection back, unread, unless it asks for a page or says nothing.
+    /// Gives the connection back, unread, unless it asks for a page or a bell, or says nothing.
     pub async fn divert(&self, stream: TcpStream) -> Option<TcpStream> {
-        if !tokio::time::timeout(HEAD_TIMEOUT, wants_page(&stream)).await.ok()?.ok()? {
+        let Some(wish) = tokio::time::timeout(HEAD_TIMEOUT, wish_of(&stream)).await.ok()?.ok()? else {
             return Some(stream);
-        }
-        let _ = self.0.try_send(stream.into_std().ok()?);
+        };
+        let _ = self.0.try_send((wish, stream.into_std().ok()?));
         None
     }
 }
 
-async fn wants_page(stream: &TcpStream) -> io::Result<bool> {
+async fn wish_of(stream: &TcpStream) -> io::Result<Option<Wish>> {
     loop {
         stream.readable().await?;
         let mut bytes = vec![0; PEEKED_BYTES];
         let count = stream.peek(&mut bytes).await?;
+        if bells::is_asked_for(&bytes[..count]) {
+            return Ok(Some(Wish::Bell));
+        }
         let mut headers = vec![httparse::EMPTY_HEADER; 64];
         let Ok(parsed) = httparse::Request::new(&mut headers).parse(&bytes[..count]) else {
-            return Ok(false);
+            return Ok(None);
         };
         if count == 0 || headers.iter().any(|header| header.name.eq_ignore_ascii_case("upgrade")) {
-            return Ok(false);
+            return Ok(None);
         }
         if parsed.is_complete() || count == PEEKED_BYTES {
-            return Ok(true);
+            return Ok(Some(Wish::Page));
         }
         tokio::time::sleep(PEEK_PAUSE).await;
     }
 }
 
-async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, seats: Seats, routes: Arc<Routes>) {
+async fn serve(
+    mut streams: mpsc::Receiver<(Wish, std::net::TcpStream)>,
+    seats: Seats,
+    routes: Arc<Routes>,
+    bells: Arc<Bells>,
+) {
     let pacer = Pacer::new();
     tokio::spawn(pacer.clone().run());
     tokio::spawn(async {
@@ -102,7 +134,11 @@ async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, seats: Seats, r
             harbor_system::release_freed_memory();
         }
     });
-    while let Some(stream) = streams.recv().await {
+    while let Some((wish, stream)) = streams.recv().await {
+        if let Wish::Bell = wish {
+            tokio::spawn(bells.clone().serve(stream));
+            continue;
+        }
         let Some(seat) = stream.peer_addr().ok().and_then(|peer| seats.take(peer.ip())) else { continue };
         let (seat, routes, pacer) = (Arc::new(seat), routes.clone(), pacer.clone());
         tokio::spawn(async move {

@@ -37,17 +37,20 @@ pub fn portal(address: &str, has_stayed: bool) -> String {
     let steps = [
         (
             "en",
-            "Press Done, or choose to stay connected if the phone asks. Then open this address in your browser.",
+            "Press Done, or choose to stay connected if the phone asks. Then open this address in your browser, and let that use nearby devices if it asks.",
         ),
         (
             "es",
-            "Pulse OK, o elija seguir conectado si el teléfono pregunta. Luego abra esta dirección en su navegador.",
+            "Pulse OK, o elija seguir conectado si el teléfono pregunta. Luego abra esta dirección en su navegador, y permítale usar dispositivos cercanos si lo pide.",
         ),
         (
             "ht",
-            "Peze Done, oswa chwazi rete konekte si telefòn nan mande. Apre sa, louvri adrès sa a nan navigatè ou.",
+            "Peze Done, oswa chwazi rete konekte si telefòn nan mande. Apre sa, louvri adrès sa a nan navigatè ou, epi kite l sèvi ak aparèy ki toupre si l mande.",
         ),
-        ("zh", "请按“完成”；如果手机询问，请选择保持连接。然后在浏览器中打开此地址。"),
+        (
+            "zh",
+            "请按“完成”；如果手机询问，请选择保持连接。然后在浏览器中打开此地址；如果浏览器请求使用附近的设备，请允许。",
+        ),
     ];
     page(steps, address, "")
 }
@@ -57,20 +60,24 @@ pub fn poster(site: &str, address: &str, wifi: Option<&str>) -> String {
     let steps = [
         (
             "en",
-            "To call for help or write to family: join this place’s Wi-Fi, press Stay on this Wi-Fi, and scan the code.",
+            "To call for help or write to family: join this place’s Wi-Fi, press Stay on this Wi-Fi, and scan the code. If the phone warns of no internet, tap that and choose to connect anyway.",
         ),
         (
             "es",
-            "Para pedir ayuda o escribir a su familia: conéctese al Wi-Fi de este lugar, pulse Quedarse y escanee el código.",
+            "Para pedir ayuda o escribir a su familia: conéctese al Wi-Fi de este lugar, pulse Quedarse y escanee el código. Si el teléfono avisa de que no hay internet, toque el aviso y conéctese igualmente.",
         ),
         (
             "ht",
-            "Pou mande sekou oswa ekri fanmi ou: konekte sou Wi-Fi kote sa a, peze Rete, epi eskane kòd la.",
+            "Pou mande sekou oswa ekri fanmi ou: konekte sou Wi-Fi kote sa a, peze Rete, epi eskane kòd la. Si telefòn nan di pa gen entènèt, peze avi a epi chwazi konekte kanmenm.",
         ),
-        ("zh", "如需求助或联系家人：请连接此处的 Wi-Fi，按“保持连接”，然后扫描二维码。"),
+        (
+            "zh",
+            "如需求助或联系家人：请连接此处的 Wi-Fi，按“保持连接”，然后扫描二维码。如果手机提示无法上网，请点按该提示并选择仍然连接。",
+        ),
     ];
     let open = qr_code(&format!("http://{address}/"));
-    let site = format!("<h2>{}</h2>", as_text(site));
+    // In the usual type, its steps would push the codes onto a second sheet.
+    let site = format!("<style>p{{font-size:1rem;margin:.4em 0}}</style><h2>{}</h2>", as_text(site));
     let Some(name) = wifi else { return page(steps, address, &(site + &open)) };
     let quoted: String =
         name.chars().flat_map(|c| "\\;,:\"".contains(c).then_some('\\').into_iter().chain([c])).collect();

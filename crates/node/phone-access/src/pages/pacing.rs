@@ -40,7 +40,7 @@ pub type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
-    /// So that a phone which must wait for the rest is at least seen to be loading.
+    /// So that a phone which must wait for the rest has the alerts, the notices and a form for a call.
     FirstPage,
     Code,
     /// Whoever can't yet call for help never waits behind the text model.

@@ -13,7 +13,7 @@ pub const STAY: &str = "/stay";
 /// As long as a DHCP lease of the Pi's, after which the address may be another phone's. Each test renews it.
 const MEMORY: Duration = Duration::from_secs(3600);
 /// As many as there are leases.
-const MOST_PHONES: usize = 4096;
+const MOST_PHONES: usize = 16_384;
 
 /// What a system expects of the internet at this path. Where that is nothing, the status is 204.
 fn expected(path: &str) -> Option<&'static str> {

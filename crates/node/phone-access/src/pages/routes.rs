@@ -4,13 +4,13 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::{Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use flate2::Compression;
 use flate2::read::GzEncoder;
-use harbor_page::{INDEX, MODEL, PLAN, media_type};
+use harbor_page::{FIRST_SCREEN, INDEX, MODEL, PACKED_ENGINE, PLAN, media_type};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::uri::Authority;
@@ -19,8 +19,10 @@ use tokio::sync::{OnceCell, watch};
 
 use super::pacing::{Body, Downloads, Priority};
 use super::portal::{Answer, Portal};
-use super::{Place, notices};
+use super::{Place, board, notices};
 
+const ALERTS: &str = "alerts.json";
+const NOTICES: &str = "notices.json";
 const HTTP_PORT: u16 = 80;
 /// A port may be written with any number of zeros before it, which no QR code would hold.
 const LONGEST_ADDRESS_BYTES: usize = "[0000:0000:0000:0000:0000:ffff:255.255.255.255]:65535".len();
@@ -39,6 +41,9 @@ pub struct Ends {
 pub struct Routes {
     portal: Portal,
     place: watch::Receiver<Place>,
+    run: u128,
+    /// Each of the two lists, as it was last asked for.
+    lists: Mutex<BTreeMap<&'static str, Arc<File>>>,
     /// Made on first use, so that a node which no phone visits pays nothing.
     files: OnceLock<BTreeMap<&'static str, File>>,
 }
@@ -49,13 +54,15 @@ struct File {
 }
 
 struct Packed {
-    gzip: Bytes,
+    /// `None` for what is packed already.
+    gzip: Option<Bytes>,
     tag: String,
 }
 
 impl Routes {
     pub fn new(place: watch::Receiver<Place>) -> Self {
-        Self { portal: Portal::default(), place, files: OnceLock::new() }
+        let run = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        Self { portal: Portal::default(), place, run, lists: Mutex::default(), files: OnceLock::new() }
     }
 
     pub async fn answer(
@@ -65,9 +72,11 @@ impl Routes {
         downloads: &Arc<Downloads>,
     ) -> Response<Body> {
         let response = self.route(&request, ends).await;
+        let name = request.uri().path().trim_start_matches('/');
         let priority = match response.headers().get(header::CONTENT_TYPE) {
             Some(kind) if kind == media_type(INDEX) => Priority::FirstPage,
-            _ if request.uri().path().ends_with(MODEL) => Priority::Model,
+            _ if FIRST_SCREEN.contains(&name) || [ALERTS, NOTICES].contains(&name) => Priority::FirstPage,
+            _ if name == MODEL => Priority::Model,
             _ => Priority::Code,
         };
         let mut response = response.map(|bytes| downloads.send(bytes, priority));
@@ -101,9 +110,14 @@ impl Routes {
         match name {
             PLAN => self.fresh(name, place.signed_plan),
             "here.txt" => self.fresh(name, place.node_name.into()),
+            ALERTS => self.list(request, ALERTS, board::alerts(&place, self.run).into()).await,
+            NOTICES => self.list(request, NOTICES, place.notices).await,
             "handout" => self.fresh(INDEX, super::handout(host.as_str()).into()),
             "poster" => self.fresh(INDEX, notices::poster(&place.node_name, host.as_str(), None).into()),
-            _ => self.file(request, name).await.unwrap_or_else(|| bare(StatusCode::NOT_FOUND)),
+            _ => match self.files.get_or_init(files).get(name) {
+                Some(file) => self.file(request, name, file).await,
+                None => bare(StatusCode::NOT_FOUND),
+            },
         }
     }
 
@@ -111,20 +125,32 @@ impl Routes {
         self.send(name, bytes, [(header::CACHE_CONTROL, "no-store")])
     }
 
-    async fn file(&self, request: &Request<Incoming>, name: &str) -> Option<Response<Bytes>> {
-        let File { plain, packed } = self.files.get_or_init(files).get(name)?;
-        let Packed { gzip, tag } = packed.get_or_try_init(|| pack(plain.clone())).await.ok()?;
+    /// A crowd that asks for the same list has it packed once.
+    async fn list(&self, request: &Request<Incoming>, name: &'static str, plain: Bytes) -> Response<Bytes> {
+        let file = {
+            let mut lists = self.lists.lock().unwrap_or_else(PoisonError::into_inner);
+            lists.retain(|&other, file| other != name || file.plain == plain);
+            lists.entry(name).or_insert_with(|| Arc::new(File { plain, packed: OnceCell::new() })).clone()
+        };
+        self.file(request, name, &file).await
+    }
+
+    async fn file(&self, request: &Request<Incoming>, name: &str, file: &File) -> Response<Bytes> {
+        let packing = || pack(file.plain.clone(), name != PACKED_ENGINE);
+        let Ok(Packed { gzip, tag }) = file.packed.get_or_try_init(packing).await else {
+            return bare(StatusCode::INTERNAL_SERVER_ERROR);
+        };
         if text(request, header::IF_NONE_MATCH) == tag {
-            return Some(bare(StatusCode::NOT_MODIFIED));
+            return bare(StatusCode::NOT_MODIFIED);
         }
         // Gateways share an address and may differ in version, so a phone asks each about its code.
         let keeping = if name == MODEL { "max-age=31536000, immutable" } else { "no-cache" };
-        let takes_gzip = text(request, header::ACCEPT_ENCODING).contains("gzip");
+        let gzip = gzip.as_ref().filter(|_| text(request, header::ACCEPT_ENCODING).contains("gzip"));
         let headers = [(header::CACHE_CONTROL, keeping), (header::ETAG, tag)];
-        let headers = headers.into_iter().chain(takes_gzip.then_some((header::CONTENT_ENCODING, "gzip")));
+        let headers = headers.into_iter().chain(gzip.map(|_| (header::CONTENT_ENCODING, "gzip")));
         // A page whose own gateway has died asks the next for it, which may have another address.
         let headers = headers.chain((name == MODEL).then_some((header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")));
-        Some(self.send(name, if takes_gzip { gzip } else { plain }.clone(), headers))
+        self.send(name, gzip.unwrap_or(&file.plain).clone(), headers)
     }
 
     fn send<'a>(
@@ -153,12 +179,17 @@ fn files() -> BTreeMap<&'static str, File> {
 }
 
 /// Browsers take no better compression than gzip over plain http.
-async fn pack(plain: Bytes) -> std::io::Result<Packed> {
+async fn pack(plain: Bytes, may_shrink: bool) -> std::io::Result<Packed> {
     let work = move || {
         let mut gzip = Vec::new();
-        GzEncoder::new(&*plain, Compression::best()).read_to_end(&mut gzip)?;
-        gzip.shrink_to_fit();
-        Ok(Packed { gzip: gzip.into(), tag: format!("W/\"{:.32}\"", blake3::hash(&plain).to_hex().as_str()) })
+        if may_shrink {
+            GzEncoder::new(&*plain, Compression::best()).read_to_end(&mut gzip)?;
+            gzip.shrink_to_fit();
+        }
+        Ok(Packed {
+            gzip: may_shrink.then(|| gzip.into()),
+            tag: format!("W/\"{:.32}\"", blake3::hash(&plain).to_hex().as_str()),
+        })
     };
     tokio::task::spawn_blocking(work).await?
 }

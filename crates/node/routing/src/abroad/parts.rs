@@ -103,6 +103,22 @@ impl Router {
         doors
     }
 
+    /// The full names of all this county's nodes at borders that have no route, and that a neighbour may reach.
+    pub fn all_doors(&mut self, now: Instant) -> Vec<NodeId> {
+        let Some(code) = self.graph().plan.region.code() else { return Vec::new() };
+        let mut nodes = self.border_nodes();
+        nodes.retain(|&node| !self.has_route(now, node) && self.has_route(now, node.in_county(code)));
+        nodes.into_iter().map(|node| node.in_county(code)).collect()
+    }
+
+    /// This county's nodes that have a hop to a guest, in order.
+    pub fn border_nodes(&self) -> Vec<NodeId> {
+        let graph = self.graph();
+        let ports = graph.plan.region.guests().iter().flat_map(|guest| graph.ports_of(guest.node));
+        let nodes = ports.flat_map(|&port| graph.neighbours(port)).map(|port| graph.port(port).node);
+        BTreeSet::from_iter(nodes.filter(|&node| !graph.is_guest(node))).into_iter().collect()
+    }
+
     /// For a node abroad that has no route: the full names of this county's nodes that have none either, and whose
     /// borders lead there. The nearest come first.
     pub fn doors_towards(&mut self, now: Instant, target: NodeId) -> Vec<NodeId> {

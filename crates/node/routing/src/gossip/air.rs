@@ -1,6 +1,7 @@
 //! News for a metered segment: only faults, and prices that have moved, within a fixed share of its air. As in
 //! Trickle (RFC 6206), hearing a neighbour say a thing counts as having said it.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,13 +10,14 @@ use harbor_bundle::Instant;
 use harbor_carrier::{Capacity, Urgency};
 
 use super::fiber::FiberNews;
+use crate::challenges::Challenge;
 use crate::graph::{Graph, Hop, PortId};
 use crate::links::State;
 use crate::loads::{Load, Report};
 use crate::sightline;
 use crate::starts::TOLD_FOR;
 use crate::topology::Topology;
-use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
+use crate::wire::{ChallengeItem, FactItem, HEADER_BYTES, LoadItem, Message, size};
 
 /// News of a fault is said two or three times, about this far apart. It also spreads out those who would say it at once.
 const ECHO: Duration = Duration::from_secs(2);
@@ -27,8 +29,23 @@ const REFRESH_EACH: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(1800);
 /// The same for a lifeline. A bridge that has restarted doesn't know that its channel needs to hear of a fault's end.
 const LIFELINE_REFRESH: Duration = Duration::from_secs(300);
-/// What a port may spend on loads, of its duty and of its segment's time.
+/// What a port may spend on loads and refreshes, of its duty and of its segment's time.
 const SHARE: f64 = 0.015;
+/// And of its duty on facts that someone lacks, as mail goes astray until those are heard.
+const FRESH_SHARE: f64 = 0.04;
+/// A node that has started learns old facts from all its segments. It waits until this long after its start to see which lack any.
+const SETTLING: Duration = Duration::from_secs(8);
+/// The least gap between two retellings for an emergency.
+const URGENT_RETELLING: Duration = Duration::from_secs(10);
+/// Each says promptly about a frame of the facts that are likeliest to be lacking, and the next goes on from there.
+const MOST_URGED: usize = 20;
+const URGED_FOR: Duration = Duration::from_secs(180);
+/// Prompt news may spend so many windows' share at once, and so still has air when the rest of a dark night's has none.
+const PROMPT_WINDOWS: u32 = 3;
+/// Nothing confirms a challenge, so it is said so often.
+const CHALLENGE_TELLINGS: u8 = 2;
+/// Nor does anything confirm the end of a fault that an emergency waits for, whose next challenge may be minutes away.
+const AWAITED_TELLINGS: u8 = 4;
 /// The factor by which a price must have moved to be news: a port's own, and that of distant twins.
 const NEAR_SURPRISE: f64 = 1.3;
 const FAR_SURPRISE: f64 = 1.5;
@@ -56,19 +73,44 @@ struct Telling {
     is_paced: bool,
 }
 
+impl Telling {
+    /// Whether it is paid for from [`FRESH_SHARE`].
+    fn is_fresh(&self) -> bool {
+        self.left > 0 && !self.is_paced
+    }
+
+    /// Someone may lack it, so it is news again.
+    fn renew(&mut self, at: Instant, is_prompt: bool) {
+        self.at = self.at.min(at);
+        if !self.is_paced {
+            (self.left, self.is_prompt) = (self.left.max(1), self.is_prompt || is_prompt);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Air {
     port: PortId,
     facts: BTreeMap<Hop, Telling>,
+    /// The earliest of each kind of those, as a front leaves thousands. Whatever changes one must clear it.
+    firsts: OnceCell<Vec<(Hop, Telling)>>,
     /// What the segment last heard of each port, or of the twins that it leads.
     told: BTreeMap<(PortId, bool), Report>,
     /// Those that may have moved since, and when they stop waiting for a ride.
     moved: BTreeSet<(PortId, bool)>,
     loads_due: Option<Instant>,
-    /// Two leaky buckets, as the times at which they are empty: this port's duty, and the segment's time.
+    /// Each with when it is next said, and how often it has yet to be.
+    challenges: BTreeMap<Hop, (Challenge, Instant, u8)>,
+    /// Leaky buckets, as the times at which they are empty: this port's two shares of its duty, and the segment's time.
     duty_used_until: Instant,
+    fresh_used_until: Instant,
     time_used_until: Instant,
-    next_retelling: Instant,
+    /// For other mail, and for an emergency.
+    next_retelling: [Instant; 2],
+    /// When each fact was last said promptly for one.
+    urged: BTreeMap<Hop, Instant>,
+    /// The last neighbour that was told all, and when.
+    met: Option<(PortId, Instant)>,
     pub(super) fiber: FiberNews,
 }
 
@@ -85,29 +127,38 @@ impl Air {
         if !topology.graph.is_metered(hop.from) && topology.reaches_off_island() {
             self.fiber.stir(now, &topology.graph, jitter);
         }
+        self.firsts.take();
         let is_known = self.facts.remove(&hop).is_some_and(|telling| telling.is_known);
+        let is_awaited = is_known
+            && topology.challenges.is_standing(now, hop)
+            && topology.links.state(hop).is_some_and(State::is_up);
         let (left, wait) = match is_notable(now, topology, hop, is_near) {
             false if !is_known => return,
             _ if is_near => (3, Duration::ZERO),
+            _ if is_awaited => (AWAITED_TELLINGS, ECHO.mul_f64(jitter)),
             false => (2, ECHO.mul_f64(jitter)),
             true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(jitter)),
-            true => (0, longest_refresh(topology, hop, is_paced)),
+            true if is_paced => (0, longest_refresh(topology, hop, is_paced)),
+            // It is old, but new here. So it may come from a part of the region that this segment was cut off from.
+            true => (1, (topology.started + SETTLING - now) + ECHO.mul_f64(jitter)),
         };
-        self.facts
-            .insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known, is_paced });
+        let is_prompt = is_near || is_known && topology.challenges.is_standing(now, hop);
+        self.facts.insert(hop, Telling { at: now + wait, left, is_prompt, is_near, is_known, is_paced });
     }
 
     /// A neighbour has said something older of the hop.
-    pub fn correct(&mut self, now: Instant, graph: &Graph, hop: Hop, jitter: f64) {
+    pub fn correct(&mut self, now: Instant, graph: &Graph, hop: Hop, is_prompt: bool, jitter: f64) {
         let is_paced = self.fiber.is_distant(graph, hop);
         let (at, is_near) = (now + ECHO.mul_f64(jitter), self.facts.get(&hop).is_some_and(|it| it.is_near));
-        self.facts.insert(hop, Telling { at, left: 1, is_prompt: false, is_near, is_known: true, is_paced });
+        self.firsts.take();
+        self.facts.insert(hop, Telling { at, left: 1, is_prompt, is_near, is_known: true, is_paced });
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
     pub fn count_told(&mut self, now: Instant, topology: &Topology, hop: Hop, is_over: bool, jitter: f64) {
         let Topology { graph, links, .. } = topology;
         let Some(telling) = self.facts.remove(&hop) else { return };
+        self.firsts.take();
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
         let faults =
             self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
@@ -121,22 +172,61 @@ impl Air {
     }
 
     /// A neighbour has counted on a way that this node lacks, so one of them is behind with the news. All is said
-    /// again, and promptly for an emergency, whose journeys to and fro would otherwise keep the air from it.
+    /// again, and some promptly for an emergency, whose journeys to and fro would otherwise keep the air from it.
     pub fn retell(&mut self, now: Instant, topology: &Topology, is_urgent: bool) {
-        if now < self.next_retelling {
+        if now < self.next_retelling[usize::from(is_urgent)] {
             return;
         }
-        self.next_retelling = now + HOLD_DOWN;
+        self.firsts.take();
+        self.next_retelling[0] = now + HOLD_DOWN;
+        if is_urgent {
+            self.next_retelling[1] = now + URGENT_RETELLING;
+            self.urge(now, topology);
+        }
         self.fiber.retell(now);
         for telling in self.facts.values_mut() {
             // What is still owed from the last time keeps its place, or a pace would let only the first few be heard.
             telling.at = telling.at.min(now);
-            telling.is_prompt |= is_urgent && !telling.is_paced;
         }
         for &port in topology.graph.ports_of(topology.me) {
             self.told.remove(&(port, true));
             self.owe_load(now, port, true, 0.0);
         }
+    }
+
+    fn urge(&mut self, now: Instant, Topology { graph, links, .. }: &Topology) {
+        self.urged.retain(|_, at| now - *at < URGED_FOR);
+        let rested = self.facts.iter_mut().filter(|(hop, it)| !it.is_paced && !self.urged.contains_key(hop));
+        let mut facts = Vec::from_iter(rested);
+        facts.sort_by_key(|&(&hop, _)| (!graph.leads_on(hop.to), links.get(hop).map(|fact| fact.age(now))));
+        for (&hop, telling) in facts.into_iter().take(MOST_URGED) {
+            telling.renew(now, true);
+            self.urged.insert(hop, now);
+        }
+    }
+
+    /// A neighbour has started, or answers again. Only it can take back what it said, which it may have forgotten. One that
+    /// leads anywhere else may also join two parts that know of different faults, so it hears them all.
+    pub fn meet(&mut self, now: Instant, Topology { graph, .. }: &Topology, peer: PortId, jitter: f64) {
+        let node = graph.port(peer).node;
+        let is_repeat = self.met.is_some_and(|(last, at)| last == peer && now < at + HOLD_DOWN);
+        let all_at = (graph.leads_on(peer) && !is_repeat).then(|| {
+            let at = self.met.map_or(now, |(_, at)| if now < at { at } else { now.max(at + HOLD_DOWN) });
+            self.met = Some((peer, at));
+            at
+        });
+        self.firsts.take();
+        for (hop, telling) in &mut self.facts {
+            if graph.port(hop.from).node == node {
+                telling.renew(now + ECHO.mul_f64(jitter), true);
+            } else if let Some(at) = all_at.filter(|_| !telling.is_paced) {
+                telling.renew(at + ECHO.mul_f64(jitter), false);
+            }
+        }
+    }
+
+    pub fn challenge(&mut self, now: Instant, challenge: Challenge) {
+        self.challenges.insert(challenge.hop, (challenge, now, CHALLENGE_TELLINGS));
     }
 
     pub fn owe_load(&mut self, now: Instant, port: PortId, is_exact: bool, jitter: f64) {
@@ -153,25 +243,50 @@ impl Air {
         self.time_used_until = self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / SHARE);
     }
 
-    /// When this port's share of its duty allows news of faults, and of prices. A window's share may go at once.
-    fn allowed_from(&self, graph: &Graph) -> [Instant; 2] {
+    /// When this port's shares of its duty allow prompt news, fresh facts, other news of faults, and prices. A window's share may go at once.
+    fn allowed_from(&self, graph: &Graph) -> [Instant; 4] {
         let window = match graph.segment(self.port).capacity {
             Capacity::Metered { duty: Some(duty) } => duty.window,
             _ => LINGER,
         };
-        [2 * window, window / 2].map(|ahead| Instant::ZERO + (self.duty_used_until - (Instant::ZERO + ahead)))
+        [
+            (self.fresh_used_until, PROMPT_WINDOWS * window),
+            (self.fresh_used_until, window),
+            (self.duty_used_until, 2 * window),
+            (self.duty_used_until, window / 2),
+        ]
+        .map(|(used_until, ahead)| Instant::ZERO + (used_until - (Instant::ZERO + ahead)))
     }
 
-    fn paced_until(&self, topology: &Topology, hop: Hop, telling: &Telling) -> Instant {
-        if telling.is_paced {
-            self.fiber.allowed_from(topology, hop, telling.left > 0)
-        } else {
-            Instant::ZERO
+    /// When there is air for a fact.
+    fn affordable_from(&self, topology: &Topology, hop: Hop, telling: &Telling) -> Instant {
+        let [prompt_from, fresh_from, facts_from, _] = self.allowed_from(&topology.graph);
+        match telling.is_paced {
+            true => facts_from.max(self.fiber.allowed_from(topology, hop, telling.left > 0)),
+            false if telling.is_fresh() && telling.is_prompt => facts_from.min(prompt_from),
+            false if telling.is_fresh() => facts_from.min(fresh_from),
+            false => facts_from,
         }
     }
 
+    /// Facts of one kind wait for the same share of the air.
+    fn firsts(&self, topology: &Topology) -> &[(Hop, Telling)] {
+        self.firsts.get_or_init(|| {
+            let mut firsts = [None::<(Hop, Telling)>; 16];
+            for (&hop, &it) in &self.facts {
+                let kind = [it.is_paced, it.is_paced && topology.is_lifeline(hop), it.left > 0, it.is_prompt];
+                let first = &mut firsts[kind.into_iter().fold(0, |place, bit| 2 * place + usize::from(bit))];
+                *first = first.filter(|first| first.1.at <= it.at).or(Some((hop, it)));
+            }
+            firsts.into_iter().flatten().collect()
+        })
+    }
+
     fn first_fact_due(&self, topology: &Topology) -> Option<Instant> {
-        self.facts.iter().map(|(&hop, it)| it.at.max(self.paced_until(topology, hop, it))).min()
+        self.firsts(topology)
+            .iter()
+            .map(|(hop, it)| it.at.max(self.affordable_from(topology, *hop, it)))
+            .min()
     }
 
     /// When news should go out by itself.
@@ -179,14 +294,16 @@ impl Air {
         if self.loads_due.is_some_and(|due| due <= now) {
             self.sift_loads(now, topology);
         }
-        let [facts_from, loads_from] = self.allowed_from(&topology.graph);
-        let is_prompt = self.facts.values().any(|telling| telling.is_prompt);
-        let sightline = self.fiber.sightline_due(now, topology);
-        let first =
-            self.first_fact_due(topology).into_iter().chain(sightline).min().map(|at| at.max(facts_from));
+        let [prompt_from, _, facts_from, loads_from] = self.allowed_from(&topology.graph);
+        let is_prompt = self.firsts(topology).iter().any(|(_, telling)| telling.is_prompt);
+        let sightline = self.fiber.sightline_due(now, topology).map(|at| at.max(facts_from));
+        let first = self.first_fact_due(topology).into_iter().chain(sightline).min();
+        self.challenges.retain(|&hop, _| topology.links.state(hop) == Some(State::Down));
+        let challenge =
+            self.challenges.values().map(|&(_, at, _)| (at.max(prompt_from), Urgency::Prompt)).min();
         let fact = first.zip(Some(if is_prompt { Urgency::Prompt } else { Urgency::Routine }));
         let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
-        fact.into_iter().chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
+        fact.into_iter().chain(challenge).chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
     }
 
     /// Drops the loads that have not moved enough to be worth their bytes, and gives the rest, the weightiest first.
@@ -221,7 +338,7 @@ impl Air {
         jitter: f64,
     ) -> Option<Bytes> {
         let Topology { graph, links, .. } = topology;
-        let [facts_from, loads_from] = self.allowed_from(graph);
+        let [prompt_from, fresh_from, facts_from, loads_from] = self.allowed_from(graph);
         let (mut message, mut room) = (Message::default(), most_bytes.checked_sub(HEADER_BYTES)?);
         if facts_from <= now && self.fiber.sightline_due(now, topology).is_some_and(|due| due <= now) {
             message.sightline = sightline::own(topology);
@@ -230,10 +347,19 @@ impl Air {
             room -= message.sightline.len();
         }
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
-        if facts_from <= now && self.first_fact_due(topology).is_some_and(|due| due <= now) {
+        self.challenges.retain(|_, (challenge, at, left)| {
+            let Some(item) = ChallengeItem::new(now, topology, *challenge) else { return false };
+            if prompt_from.max(*at) <= now && fits(size(&item)) {
+                message.challenges.push(item);
+                (*at, *left) = (now + ECHO.mul_f64(0.5 + jitter), *left - 1);
+            }
+            *left > 0
+        });
+        let mut fresh_bytes: usize = message.challenges.iter().map(size).sum();
+        if self.first_fact_due(topology).is_some_and(|due| due <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
             let is_due = |hop: Hop, it: &Telling| {
-                self.paced_until(topology, hop, it) <= now
+                self.affordable_from(topology, hop, it) <= now
                     && it.at <= if it.left == 0 { now + REFRESH / 2 } else { now }
             };
             let mut due = Vec::from_iter(
@@ -245,12 +371,15 @@ impl Air {
                 (here.x_km - there.x_km).hypot(here.y_km - there.y_km) as u32
             };
             due.sort_by_key(|(hop, it)| {
-                (!it.is_prompt, it.left == 0, (it.is_paced && it.left > 0).then(|| distance_km(hop)), it.at)
+                let distance = (it.is_paced && it.left > 0).then(|| distance_km(hop));
+                (!it.is_prompt, it.left == 0, distance, it.left > 0 && !graph.leads_on(hop.to), it.at)
             });
-            for (hop, _) in due {
+            for (hop, telling) in due {
                 let Some(fact) = links.get(hop) else { continue };
                 let item = FactItem::new(now, graph, hop, fact);
                 if fits(size(&item)) {
+                    let paid_from = if telling.is_prompt { prompt_from } else { fresh_from };
+                    fresh_bytes += if telling.is_fresh() && paid_from <= now { size(&item) } else { 0 };
                     message.facts.push(item);
                     self.count_told(now, topology, hop, false, jitter);
                 }
@@ -271,12 +400,14 @@ impl Air {
                 }
             }
         }
-        if message.facts.is_empty() && message.loads.is_empty() && message.sightline.is_empty() {
+        let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
+        if bytes == HEADER_BYTES {
             return None;
         }
-        let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
         let duty = segment.airtime(bytes).mul_f64(segment.bytes_per_s / segment.lasting_bytes_per_s());
-        self.duty_used_until = self.duty_used_until.max(now) + duty.div_f64(SHARE);
+        let fresh = duty.mul_f64(fresh_bytes as f64 / (bytes - HEADER_BYTES) as f64);
+        self.fresh_used_until = self.fresh_used_until.max(now) + fresh.div_f64(FRESH_SHARE);
+        self.duty_used_until = self.duty_used_until.max(now) + duty.saturating_sub(fresh).div_f64(SHARE);
         self.count_heard(now, graph, bytes);
         self.fiber.count(now, topology, &message, true, jitter);
         Some(message.encode())

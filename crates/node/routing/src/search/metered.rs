@@ -1,6 +1,6 @@
 //! What a metered hop costs, as a price in idle hops: its sender's part, and its receiver's.
 
-use harbor_carrier::Capacity;
+use harbor_carrier::{Capacity, Turns};
 
 use super::distant::NEAR_HOPS;
 use super::tree::Channel;
@@ -35,6 +35,15 @@ const SCATTER_FACTOR: f64 = 3.0;
 const FUNNEL_FACTOR: f64 = 3.0;
 /// In a wave of emergencies, that makes its hops about this much slower.
 const URGENT_FUNNEL_PRICE: f64 = 0.7;
+/// Where near pairs go quicker, a hop adds this times the cube of its share of the reach, up to what the slowest rate
+/// takes beyond the quickest. With no hub that would make for more hops, which has not been tried.
+const FAR_PRICE: f64 = 5.0;
+const MOST_FAR_PRICE: f64 = 4.0;
+/// The same for the best of signals, and its factor for each step of 2.5 dB less.
+const STRONG_PRICE: f64 = 0.07;
+const STEP_FACTOR: f64 = 1.78;
+/// An emergency is at full power, and as quick with a signal that is so many steps short.
+const HARMLESS_STEPS: u8 = 6;
 /// A channel of no more modems than this runs out of duty long before it runs out of time.
 const TRUNK_MODEMS: usize = 6;
 
@@ -52,6 +61,11 @@ pub(crate) fn idle_hop_cost(layout: &Layout, is_urgent: bool) -> u64 {
 }
 
 impl Search<'_> {
+    pub(super) fn least_hop_cost(&self, layout: &Layout) -> u64 {
+        let idle = idle_hop_cost(layout, self.class.tier == Tier::Urgent);
+        self.tolls()[0] + ((idle as f64 * OWN_PRICE) as u64).saturating_sub(1)
+    }
+
     pub(super) fn transmit(&mut self, from: PortId, layout: &Layout, label: Label) {
         let View { graph, topology, me, .. } = *self.view;
         let (port, is_urgent) = (graph.port(from), self.class.tier == Tier::Urgent);
@@ -156,25 +170,77 @@ impl Search<'_> {
         match self.class.tier {
             // An island's emergencies leave by one modem, and so never collide with each other.
             Tier::Urgent if is_paired => quoted,
-            Tier::Urgent => price + SENDER_RANK_PRICE * usize::from(port.rank).min(MOST_RANKS) as f64,
+            // Each channel has its own first among bridges, and the choice is made on the way in.
+            Tier::Urgent if self.view.graph.is_exclusive_bridge(from) => price,
+            Tier::Urgent => price + SENDER_RANK_PRICE * usize::from(port.urgent_rank).min(MOST_RANKS) as f64,
             _ => price,
         }
     }
 
     fn receiver_price(&self, hop: Hop, clashes: Option<f32>) -> f64 {
-        let View { graph, suspects, .. } = *self.view;
+        let View { graph, suspects, topology, .. } = *self.view;
         let port = graph.port(hop.to);
         let answer = ANSWER_SHARE * self.surcharge(hop.to);
         // All choose alike among twins, so that mail gathers into full batches. Emergencies start from the
         // other end, where modems are idle.
         let (rank, price) = if self.class.tier == Tier::Urgent {
-            let suspicion = SUSPECT_PRICE * f64::from(suspects.contains_key(&hop));
-            (usize::from(port.rank), answer.min(URGENT_ANSWER_PRICE) + suspicion)
+            let suspicion =
+                SUSPECT_PRICE * f64::from(suspects.contains_key(&hop) || topology.silent.contains(&hop.to));
+            let price = answer.min(URGENT_ANSWER_PRICE) + suspicion;
+            if let Some(rank) = self.rank_by_signal(hop) {
+                return price + RECEIVER_RANK_PRICE * rank.min(MOST_RANKS) as f64;
+            }
+            (usize::from(port.urgent_rank), price)
         } else {
-            (graph.twins[port.twins].len() - 1 - usize::from(port.rank), answer)
+            let (layout, sender) = (graph.layout(hop.to), graph.port(hop.from).node);
+            let (Turns { are_parallel, reach_km, .. }, twins) =
+                (layout.spec.turns, graph.twins[port.twins].len());
+            // Where pairs send at once, one favourite would be the bottleneck.
+            let shift = if are_parallel { sender.index() } else { 0 };
+            let share = reach_km
+                .filter(|_| layout.has_hub)
+                .map(|km| graph.plan.region.distance_km(sender, port.node) / km);
+            // A node that can't leave its mail to another by a link goes by the signals that it knows.
+            let is_measured = sender == self.view.me && twins > 1 && graph.is_exclusive_bridge(hop.from);
+            let airtime = share.map_or(0.0, |share| match self.weakness(hop).filter(|_| is_measured) {
+                Some(steps) => STRONG_PRICE * STEP_FACTOR.powi(steps.into()),
+                None => FAR_PRICE * share.powi(3),
+            });
+            ((twins - 1 - usize::from(port.rank) + shift) % twins, answer + airtime.min(MOST_FAR_PRICE))
         };
         let by_rank = RECEIVER_RANK_PRICE * rank.min(MOST_RANKS) as f64;
         price + clashes.map_or(by_rank, |clashes| CLASH_PRICE * f64::from(clashes))
+    }
+
+    fn weakness(&self, hop: Hop) -> Option<u8> {
+        self.view.topology.weakness.get(&hop).copied()
+    }
+
+    /// Only a node knows the signals of its own hops. So they just reorder twins, or two nodes would each leave mail to the other.
+    fn rank_by_signal(&self, hop: Hop) -> Option<usize> {
+        let View { graph, me, .. } = *self.view;
+        (graph.port(hop.from).node == me && graph.layout(hop.from).has_hub).then_some(())?;
+        let set = graph.port(hop.to).twins;
+        let key = |to| {
+            (
+                self.weakness(Hop { to, ..hop }).unwrap_or(0).saturating_sub(HARMLESS_STEPS),
+                graph.port(to).urgent_rank,
+            )
+        };
+        let twins = || graph.neighbours(hop.from).filter(|&to| graph.port(to).twins == set).map(key);
+        twins().any(|(steps, _)| steps > 0).then(|| twins().filter(|&other| other < key(hop.to)).count())
+    }
+
+    /// Whether an end says that its own modem is down. Only a later word can speak against that, and none against this node's own.
+    fn is_disowned(&self, hop: Hop) -> bool {
+        let View { graph, topology, me, .. } = *self.view;
+        let spoken_at =
+            [hop, hop.reversed()].map(|hop| Some(topology.links.get(hop)?.since)).into_iter().max().flatten();
+        [hop.from, hop.to].into_iter().any(|port| {
+            let down_since =
+                topology.links.get(Hop { from: port, to: port }).and_then(|fact| fact.down_since());
+            down_since.is_some() && (graph.port(port).node == me || down_since >= spoken_at)
+        })
     }
 
     /// What link state adds to a metered hop's cost, and how many complaints there are of its ends.
@@ -184,7 +250,9 @@ impl Search<'_> {
             return Some((0, 0));
         }
         let (near, far) = (links.record(hop.from), links.record(hop.to));
-        let (down_since, is_vouched) = self.said_of(hop);
+        let (down_since, is_spoken_of) = self.said_of(hop);
+        // A further accuser must not give a modem that is long out a new grace.
+        let is_vouched = is_spoken_of && down_since.is_none() && !self.is_disowned(hop);
         let out_since = near.out_since.into_iter().chain(far.out_since).min().filter(|_| !is_vouched);
         Some((
             self.outage(hop, down_since.into_iter().chain(out_since).min())?,

@@ -1,10 +1,11 @@
 //! The one route search: the cheapest way from this node to any other, over all carriers. A `tree` grows only as far as
-//! it is asked to, and passes a `distant` channel as a whole.
+//! it is asked to, passes a `distant` channel as a whole, and needs only `mending` after distant news.
 //!
 //! Costs are microseconds. An unmetered hop costs the time that it takes, the wait for a window included. A
 //! metered hop costs a multiple of that, by its price.
 
 mod distant;
+mod mending;
 mod metered;
 mod tree;
 mod unmetered;
@@ -81,6 +82,8 @@ pub(crate) enum Terms {
     Priced,
     /// The fewest metered hops, and then the fewest links. All nodes that know of the same faults agree on it.
     Shortest,
+    /// The same, by no link that is closed until its next window.
+    Windowless,
 }
 
 /// The region as this node sees it now.
@@ -88,6 +91,7 @@ struct View<'a> {
     topology: &'a Topology,
     graph: &'a Graph,
     loads: &'a Loads,
+    sight: &'a [bool],
     suspects: &'a BTreeMap<Hop, Instant>,
     me: NodeId,
     now: Instant,
@@ -113,6 +117,15 @@ struct Label {
     has_trunk: bool,
     /// What a neighbour says of the fiber that it has taken since its last metered hop, and its island.
     word: Option<(State, IslandId)>,
+    /// Once the search has gone on from here, whether the node was in sight then.
+    left_in_sight: Option<bool>,
+}
+
+/// What the search has yet to do at a node. The air comes later, so a way by links is found with no look at any channel.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Links,
+    Air,
 }
 
 struct Search<'a> {
@@ -125,6 +138,11 @@ impl Class {
     /// An emergency's prices only say which modems have run out, which it must never ignore.
     pub fn is_priced(&self) -> bool {
         self.terms == Terms::Priced || self.tier == Tier::Urgent
+    }
+
+    /// Whether all that takes its bundles takes the other's.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.fits >= other.fits
     }
 
     pub fn of(topology: &Topology, Journey { lane, sealed_bytes, .. }: Journey, terms: Terms) -> Self {
@@ -141,19 +159,22 @@ impl Class {
 impl Search<'_> {
     /// Goes on from the cheapest node that is open, if that costs less than `bound`.
     fn advance(&mut self, bound: u64) -> bool {
-        if self.found.open.peek().is_none_or(|&Reverse((cost, _))| cost >= bound) {
+        if self.found.open.peek().is_none_or(|&Reverse((cost, ..))| cost >= bound) {
             return false;
         }
-        if let Some(Reverse((cost, node))) = self.found.open.pop()
-            && let Some(&label) = self.found.label(node).filter(|label| label.cost == cost)
+        if let Some(Reverse((_, node, stage, cost))) = self.found.open.pop()
+            && let Some(label) = self.found.label_mut(node).filter(|label| label.cost == cost)
         {
+            label.left_in_sight = Some(self.view.sight[node.index()]);
+            let label = Label { left_in_sight: None, ..*label };
             self.found.has_fiber |= label.counts_on_fiber;
-            self.leave(node, label);
+            self.leave(node, stage, label);
         }
         true
     }
 
-    fn leave(&mut self, node: NodeId, mut label: Label) {
+    fn leave(&mut self, node: NodeId, stage: Stage, mut label: Label) {
+        let (cost, mut cheapest_by_air) = (label.cost, None);
         if node != self.view.me && self.view.graph.largest_to_relay(node) < self.class.fits
             || self.view.graph.is_guest(node)
         {
@@ -166,7 +187,12 @@ impl Search<'_> {
             let layout = self.view.graph.layout(port);
             match layout.spec.capacity {
                 _ if layout.spec.largest_sealed_bytes < self.class.fits => {}
-                Capacity::Metered { .. } => self.transmit(port, layout, label),
+                Capacity::Metered { .. } if stage == Stage::Air => self.transmit(port, layout, label),
+                Capacity::Metered { .. } => {
+                    let least = label.cost + self.least_hop_cost(layout);
+                    cheapest_by_air = Some(cheapest_by_air.map_or(least, |other| least.min(other)));
+                }
+                Capacity::Unmetered { .. } if stage == Stage::Air => {}
                 Capacity::Unmetered { .. } => {
                     for to in self.view.graph.neighbours(port) {
                         self.follow(Hop { from: port, to }, layout, label);
@@ -174,6 +200,7 @@ impl Search<'_> {
                 }
             }
         }
+        self.found.open.extend(cheapest_by_air.map(|least| Reverse((least, node, Stage::Air, cost))));
     }
 
     fn tolls(&self) -> [u64; 2] {
@@ -185,7 +212,7 @@ impl Search<'_> {
     }
 
     fn sending_s(&self, layout: &Layout) -> f64 {
-        f64::from(self.class.timed_bytes) / layout.spec.bytes_per_s
+        layout.spec.sending_s(Lane::Bulk, self.class.timed_bytes.into())
     }
 
     /// Since when either end has said that a hop is down, and whether either has said anything.
@@ -228,7 +255,7 @@ impl Search<'_> {
             || self.view.topology.links.is_named(hop.to)
             || self.found.channels.get(&graph.port(hop.to).segment).is_none_or(|it| label.cost < it.entered)
         {
-            self.found.open.push(Reverse((label.cost, node)));
+            self.found.reopen(node, label.cost);
         }
     }
 }

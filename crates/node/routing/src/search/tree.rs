@@ -11,7 +11,7 @@ use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use rustc_hash::FxHashMap;
 
-use super::{Class, Label, Search, Step, View};
+use super::{Class, Label, Search, Stage, Step, View};
 use crate::graph::{Graph, Hop};
 use crate::topology::Topology;
 
@@ -20,11 +20,19 @@ const NEXT_DOOR: usize = 16;
 
 /// What a search has found so far.
 pub(crate) struct Found {
+    /// Its facts are as of then.
     pub began_at: Instant,
+    /// When it was searched from nothing, if it has been mended since.
+    pub(super) mended_since: Option<Instant>,
+    /// A better way has turned up to a node that others' ways lead through.
+    is_outdone: bool,
     class: Class,
-    places: FxHashMap<NodeId, u32>,
-    labels: Vec<Label>,
-    pub(super) open: BinaryHeap<Reverse<(u64, NodeId)>>,
+    /// By node: one more than the place of its label, or zero.
+    places: Vec<u16>,
+    /// This node's comes first. One that has been taken back costs [`u64::MAX`].
+    pub(super) labels: Vec<Label>,
+    /// By the least that it can lead to, each node with the cost of its label then.
+    pub(super) open: BinaryHeap<Reverse<(u64, NodeId, Stage, u64)>>,
     /// By segment.
     pub(super) channels: FxHashMap<usize, Channel>,
     pub(super) has_fiber: bool,
@@ -49,15 +57,38 @@ pub(crate) struct Tree<'a> {
 
 impl Found {
     pub fn new(now: Instant, me: NodeId, class: Class) -> Self {
-        let (places, labels, channels, has_fiber) = Default::default();
-        let open = BinaryHeap::from([Reverse((0, me))]);
-        let mut found = Self { began_at: now, class, places, labels, open, channels, has_fiber };
+        let (places, labels, open, channels, has_fiber, mended_since, is_outdone) = Default::default();
+        let mut found = Self {
+            began_at: now,
+            mended_since,
+            is_outdone,
+            class,
+            places,
+            labels,
+            open,
+            channels,
+            has_fiber,
+        };
         found.set(me, Label::default());
+        found.reopen(me, 0);
         found
     }
 
+    pub(super) fn reopen(&mut self, node: NodeId, cost: u64) {
+        self.open.push(Reverse((cost, node, Stage::Links, cost)));
+    }
+
+    fn place(&self, node: NodeId) -> Option<usize> {
+        usize::from(*self.places.get(node.index())?).checked_sub(1)
+    }
+
+    pub(super) fn label_mut(&mut self, node: NodeId) -> Option<&mut Label> {
+        let place = self.place(node)?;
+        Some(&mut self.labels[place]).filter(|label| label.cost < u64::MAX)
+    }
+
     pub(super) fn label(&self, node: NodeId) -> Option<&Label> {
-        Some(&self.labels[*self.places.get(&node)? as usize])
+        Some(&self.labels[self.place(node)?]).filter(|label| label.cost < u64::MAX)
     }
 
     pub(super) fn cost(&self, node: NodeId) -> u64 {
@@ -65,11 +96,26 @@ impl Found {
     }
 
     pub(super) fn set(&mut self, node: NodeId, label: Label) {
-        let place = *self.places.entry(node).or_insert(self.labels.len() as u32);
-        match self.labels.get_mut(place as usize) {
-            Some(known) => *known = label,
-            None => self.labels.push(label),
+        match self.place(node).map(|place| &mut self.labels[place]) {
+            Some(known) => {
+                self.is_outdone |= self.mended_since.is_some() && known.left_in_sight.is_some();
+                *known = label;
+            }
+            None => {
+                self.labels.push(label);
+                self.places.resize(self.places.len().max(node.index() + 1), 0);
+                self.places[node.index()] = self.labels.len() as u16;
+            }
         }
+    }
+
+    /// Whether a way to the node has turned up, if perhaps not the best.
+    pub fn has_way(&self, topology: &Topology, node: NodeId) -> bool {
+        node != topology.me && self.best(topology, node).is_some()
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.open.is_empty()
     }
 
     fn best(&self, Topology { graph, links, .. }: &Topology, node: NodeId) -> Option<Label> {
@@ -123,6 +169,9 @@ impl Tree<'_> {
         }
         self.resume(|search| {
             loop {
+                if search.found.is_outdone {
+                    *search.found = Found::new(search.found.began_at, *me, search.class);
+                }
                 let best = search.found.best(self.topology, node);
                 let bound = best.map_or(u64::MAX, |label| label.cost);
                 // Looking costs about as much as a step, and a few steps too many change no answer.
@@ -137,7 +186,9 @@ impl Tree<'_> {
         let (topology, found) = (self.topology, &mut *self.found.borrow_mut());
         let Topology { graph, loads, suspects, me, .. } = topology;
         let is_fiber_failing = topology.suspects_fiber() || topology.fiber.failing_until.is_some();
-        let view = &View { topology, graph, loads, suspects, me: *me, now: found.began_at, is_fiber_failing };
+        let sight = topology.sight();
+        let view =
+            &View { topology, graph, loads, sight, suspects, me: *me, now: found.began_at, is_fiber_failing };
         work(&mut Search { view, class: found.class, found })
     }
 }

@@ -1,6 +1,6 @@
 //! What a link costs: its time, and how far it can be counted on.
 
-use super::{BLOCKED, DEAREST, Label, Search, View};
+use super::{BLOCKED, DEAREST, Label, Search, Terms, View};
 use crate::calendar::{Call, micros};
 use crate::graph::{Hop, Layout};
 use crate::links::{State, second};
@@ -27,8 +27,11 @@ impl Search<'_> {
             return;
         }
         let is_urgent = self.class.tier == Tier::Urgent;
-        let is_seen = topology.sight()[graph.port(hop.from).node.index()] && links.state(hop).is_some();
+        let is_seen = self.view.sight[graph.port(hop.from).node.index()] && links.state(hop).is_some();
         let is_live = is_seen && links.is_live(hop);
+        if self.class.terms == Terms::Windowless && layout.window().is_some() && !is_live {
+            return;
+        }
         // Only a neighbour's word is fresh. It tells of all the cuts that it can see beyond.
         let island = |port| graph.plan.island_of(graph.port(port).node);
         let word = label.word.or_else(|| {

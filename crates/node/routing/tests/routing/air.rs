@@ -1,6 +1,7 @@
 //! Faults and prices on metered segments.
 
 use harbor_bundle::Lane::{Emergency, Text};
+use harbor_bundle::app::Outlook;
 use harbor_carrier::ContactState::{Down, Suspect, Up};
 use harbor_carrier::Segment;
 use harbor_region::Medium::{Fiber, Wifi};
@@ -354,4 +355,47 @@ fn emergencies_go_round_a_deep_queue_of_their_own_at_a_node_that_a_link_reaches(
     (0..200).for_each(|_| net.queue(1, 3, Emergency, 60));
     net.run(12.0);
     assert_eq!(net.walk(0, 3, Emergency), [0, 2, 3]);
+}
+
+#[test]
+fn a_lost_modem_leaves_no_way_though_a_neighbour_was_once_found_to_be_back() {
+    let mut net = Net::with_channels(vec![link(0, 2, Wifi)], vec![channel(&[0, 1])]);
+    for state in [Down, Up] {
+        net.report(AIR, 0, [0, 1], state);
+        net.run(60.0);
+    }
+    let outlooks = |net: &mut Net| [0, 2].map(|at| net.routers[at].outlook(net.now, NodeId(1)));
+    assert!(outlooks(&mut net).iter().all(|outlook| matches!(outlook, Outlook::Slow { .. })));
+    net.report(AIR, 0, [0, 0], Down);
+    net.run(5.0);
+    assert_eq!(outlooks(&mut net)[0], Outlook::NoPath);
+    // Others give any hop half a minute to come back.
+    net.run(30.0);
+    assert_eq!(outlooks(&mut net), [Outlook::NoPath; 2]);
+    net.report(AIR, 0, [0, 0], Up);
+    net.run(60.0);
+    assert!(outlooks(&mut net).iter().all(|outlook| matches!(outlook, Outlook::Slow { .. })));
+}
+
+#[test]
+fn texts_go_round_a_relay_whose_battery_is_low_and_emergencies_take_the_short_way() {
+    for (has_duty, minutes) in (60..100).flat_map(|minutes| [(true, minutes), (false, minutes)]) {
+        let trunks = [[0, 1], [1, 3], [0, 2], [2, 4], [4, 3]].map(|members| match channel(&members) {
+            trunk if has_duty => trunk,
+            trunk => Segment { capacity: harbor_carrier::Capacity::Metered { duty: None }, ..trunk },
+        });
+        let mut net = Net::with_channels(Vec::new(), trunks.into());
+        net.routers[1].handle_reserve(net.now, harbor_routing::Reserve::Low);
+        // A report of a load lapses a minute or two before it is renewed.
+        let mut minutes_round = 0;
+        for _ in 0..minutes {
+            net.run(60.0);
+            minutes_round += usize::from(net.walk(0, 3, Text) == [0, 2, 4, 3]);
+            assert_eq!(net.walk(0, 3, Emergency), [0, 1, 3]);
+        }
+        assert!(minutes_round > minutes * 3 / 4, "{minutes_round} of {minutes}");
+        net.routers[1].handle_reserve(net.now, harbor_routing::Reserve::Ample);
+        net.run(150.0);
+        assert_eq!(net.walk(0, 3, Text), [0, 1, 3], "after {minutes}");
+    }
 }

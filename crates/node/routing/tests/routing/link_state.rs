@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Lane::{Emergency, Text};
+use harbor_bundle::app::Outlook;
 use harbor_carrier::ContactState;
 use harbor_region::Medium::{Fiber, Satellite, Wifi};
 use harbor_region::{Link, NodeId};
@@ -182,4 +183,21 @@ fn survives_arbitrary_and_mutated_messages() {
         net.step(0, 9, Text, 100);
     }
     assert!((5000..20_000).contains(&refused));
+}
+
+#[test]
+fn a_way_is_slow_for_apps_while_texts_are_backed_up_for_its_link() {
+    let satellite = Link { rate_bps: 9600, ..link(0, 1, Satellite) };
+    let mut net = Net::new(vec![satellite, link(0, 2, Wifi)]);
+    let outlooks = |net: &mut Net| {
+        [1, 2].map(|target| net.routers[0].outlook_behind_backlog(net.now, NodeId::numbered(target)))
+    };
+    (0..20).for_each(|_| net.queue(0, 1, Text, 100));
+    assert_eq!(outlooks(&mut net), [Outlook::Fast; 2]);
+    (0..2000).for_each(|_| net.queue(0, 1, Text, 100));
+    let [far, near] = outlooks(&mut net);
+    assert!(
+        matches!(far, Outlook::Slow { wait, .. } if wait.as_secs() > 150) && near == Outlook::Fast,
+        "{far:?}"
+    );
 }

@@ -6,4 +6,5 @@ mod large;
 mod link_state;
 mod loops;
 mod net;
+mod turns;
 mod windows;

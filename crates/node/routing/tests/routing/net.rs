@@ -35,6 +35,7 @@ pub fn channel(members: &[u16]) -> Segment {
         delay: Duration::from_millis(300),
         bytes_per_s: 300.0,
         framing: Duration::from_millis(70),
+        turns: harbor_carrier::Turns::PLAIN,
         largest_sealed_bytes: 10_000,
         capacity: Capacity::Metered { duty: Some(duty) },
     }
@@ -67,6 +68,16 @@ impl Net {
 
     /// Any other node is a gateway.
     pub fn with_relays(links: Vec<Link>, channels: Vec<Segment>, is_relay: fn(u16) -> bool) -> Self {
+        Self::along_a_line(links, channels, is_relay, &[])
+    }
+
+    /// A node that has no place here is at the start of the line.
+    pub fn along_a_line(
+        links: Vec<Link>,
+        channels: Vec<Segment>,
+        is_relay: fn(u16) -> bool,
+        places_km: &[f64],
+    ) -> Self {
         let members = channels.iter().flat_map(|channel| channel.members.clone());
         let count = links
             .iter()
@@ -78,7 +89,10 @@ impl Net {
             + 1;
         let node = |id| {
             let kind = if is_relay(NodeId(id).number()) { "relay" } else { "gateway" };
-            format!("[[node]]\nname = 'n{id}'\nkind = '{kind}'\nx_km = 0.0\ny_km = 0.0\nstorage_mib = 16\n")
+            let x_km = places_km.get(NodeId(id).index()).unwrap_or(&0.0);
+            format!(
+                "[[node]]\nname = 'n{id}'\nkind = '{kind}'\nx_km = {x_km:?}\ny_km = 0.0\nstorage_mib = 16\n"
+            )
         };
         let nodes = format!("name = 'test'\n{}", (0..count).map(node).collect::<String>());
         let up = vec![false; links.len()];

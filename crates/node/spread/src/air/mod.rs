@@ -39,6 +39,9 @@ const MOST_TRIES: u32 = 5;
 /// A neighbour whose summary stays behind can have this node repeat its own only so often.
 const PROVOKED_EVERY: Duration = Duration::from_secs(120);
 
+/// A stamp adds up to nine bytes to a summary, and is repeated only for those who have missed it.
+const STAMP_EVERY: Duration = Duration::from_secs(600);
+
 /// While an alert is younger than this, summaries stay frequent. A neighbour who has missed it can't know, and may say
 /// nothing when it hears again.
 const REMINDED_FOR: Duration = Duration::from_secs(86_400);
@@ -78,6 +81,8 @@ pub struct Air {
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
     rescues_at: Instant,
+    /// From when a summary again says how long this node has been running.
+    stamps_at: Instant,
     /// When to say what this node's clock reads.
     clock_at: Option<Instant>,
     /// That is due to a start or a step, and to no neighbour's reading.
@@ -146,6 +151,7 @@ impl Air {
             heard: BTreeSet::new(),
             rested_at: now,
             rescues_at: now,
+            stamps_at: now,
             clock_at: None,
             is_clock_new: false,
         }
@@ -172,7 +178,13 @@ impl Air {
     }
 
     fn owe_clock(&mut self, cx: &mut Context) {
-        self.clock_at.get_or_insert(cx.now + (self.frame + 2 * self.scatter).mul_f64(cx.rng.random()));
+        let turn = self.turn(cx.rng.random());
+        self.clock_at.get_or_insert(cx.now + turn);
+    }
+
+    /// How long to wait before saying what other members may say too. `luck` is from 0 to 1.
+    pub fn turn(&self, luck: f64) -> Duration {
+        (self.frame + 2 * self.scatter).mul_f64(luck)
     }
 
     /// An answer is left out if a neighbour has already said as much to all who would hear it.
@@ -184,7 +196,8 @@ impl Air {
         }
     }
 
-    pub fn hear_summary(&mut self, cx: &mut Context, from: NodeId, summary: &Summary) {
+    /// A node that starts must come to share a mark with its neighbours, so only a stamped summary can stand for its first.
+    pub fn hear_summary(&mut self, cx: &mut Context, from: NodeId, summary: &Summary, is_stamped: bool) {
         let unknown = Vec::from_iter(summary.alerts.iter().copied().filter(|&id| !cx.shelf.knows(id)));
         unknown.iter().for_each(|&id| self.ask_for_all(cx, from, Wanted::Bulletin(id)));
         self.ask_for_plan(cx, from, summary);
@@ -198,14 +211,14 @@ impl Air {
                 entry.insert(cx.now);
                 self.trickle.reset(cx.now, cx.rng.random());
             }
-        } else if unknown.is_empty() && plans.is_eq() {
+        } else if unknown.is_empty() && plans.is_eq() && (is_stamped || !self.trickle.is_starting) {
             self.trickle.agree(cx.now, if cx.speaks_for_me(from) { REDUNDANCY } else { 1 });
         }
     }
 
     /// Drops whatever has become needless, and runs the timers.
     pub fn drive(&mut self, cx: &mut Context) {
-        self.drop_needless_offers(cx);
+        self.review_offers(cx);
         self.requests.retain(|request| match request.wanted {
             Wanted::Bulletin(id) => !cx.shelf.knows(id),
             Wanted::PlanAfter(serial) => cx.shelf.plans.serial() == Some(serial),
@@ -261,7 +274,10 @@ impl Air {
         if self.trickle.is_due(cx.now) || self.trickle.may_ride(cx.now) {
             let (summary, next) =
                 Summary::page(cx.shelf.plans.serial(), &cx.listed(), self.page_after, self.room_bytes);
-            let bytes = fits(Message::Summary(summary))?;
+            let stamped = Message::StampedSummary(summary.clone(), cx.shelf.timeline.stamp(cx.now));
+            let stamped = fits(stamped).filter(|_| self.stamps_at <= cx.now);
+            stamped.iter().for_each(|_| self.stamps_at = cx.now + STAMP_EVERY);
+            let bytes = stamped.or_else(|| fits(Message::Summary(summary)))?;
             self.page_after = next;
             self.trickle.agree(cx.now, if next.is_none() { REDUNDANCY } else { 0 });
             return Some((bytes, false));

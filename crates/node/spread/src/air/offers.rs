@@ -54,20 +54,28 @@ fn with_spare(symbols: usize) -> usize {
 impl Air {
     /// A bulletin is new at this node. A large or a replaced one goes only to those who ask.
     pub fn push(&mut self, cx: &mut Context, id: BulletinId, rivals: Vec<Member>) {
-        self.trickle.reset(cx.now, cx.rng.random());
-        let small = cx.shelf.airable(cx.now, id).filter(|(bulletin, _)| !is_large(bulletin.packed.len()));
+        let airable = cx.shelf.airable(cx.now, id);
+        // No summary lists one that waits for its key's allowance.
+        if airable.as_ref().is_none_or(|&(_, at)| at <= cx.now) {
+            self.trickle.reset(cx.now, cx.rng.random());
+        }
+        let small = airable.filter(|(bulletin, _)| !is_large(bulletin.packed.len()));
         if let Some((bulletin, at)) = small.filter(|_| !cx.shelf.is_replaced(id)) {
             self.offer(cx, bulletin, at, 0, Some(Election { id, rivals }));
             self.hold_election(cx, id);
         }
     }
 
-    /// An offer also ends when its alert is replaced.
-    pub(super) fn drop_needless_offers(&mut self, cx: &Context) {
+    /// An offer also ends when its alert is replaced, and is put off when a later one takes its key's allowance.
+    pub(super) fn review_offers(&mut self, cx: &mut Context) {
+        let mut put_off = Vec::new();
         self.offers.retain(|offer| {
             let id = offer.fountain.bulletin.id;
-            cx.shelf.airable(cx.now, id).is_some() && cx.shelf.is_replaced(id) == offer.is_replaced
+            let airs_at = cx.shelf.airable(cx.now, id).map(|(_, at)| at);
+            put_off.extend((offer.election.is_some() && airs_at > Some(offer.at.max(cx.now))).then_some(id));
+            airs_at.is_some() && cx.shelf.is_replaced(id) == offer.is_replaced
         });
+        put_off.into_iter().for_each(|id| self.hold_election(cx, id));
     }
 
     /// No `symbols` is all of them.

@@ -5,24 +5,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Ledger, Nodes, Ruling, Signed, warnable};
+use harbor_alert::{Ledger, Nodes, Ruling, Signed, SignersDigest, signers_digest, warnable};
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
 
+use super::allowance::Allowance;
 use super::{Change, Record, Rejection};
 use crate::bulletin::Bulletin;
 use crate::clocks::{Clocks, excess_s};
 
-/// A key may put this much on the air in a period, and as much again at once after a quiet one. That is 30 alerts of
-/// 360 characters, and about 1% of a channel of 3 kbit/s.
-const ALLOWANCE_BYTES: u32 = 8000;
-const PERIOD: Duration = Duration::from_secs(3600);
 /// Alerts that are older than this when they come have an allowance of their own, so that a node which is catching up
 /// still passes a new one on at once.
 const OLD: Duration = Duration::from_secs(600);
-/// What the headers of its frames add to an alert.
-const FRAMING_BYTES: u32 = 60;
 /// A live alert's age is written down this often, so a restart lengthens its life by little more than the time off.
 const SAVE_EVERY: Duration = Duration::from_secs(1800);
 
@@ -32,8 +27,12 @@ pub struct Held {
     pub expires_at: Instant,
     /// When its key's allowance lets it on the air.
     pub airs_at: Instant,
+    /// Until that has been charged: which of its key's two allowances it waits for, and its place among arrivals.
+    awaits: Option<(usize, u64)>,
     /// How far this node's wall clock was ahead of the alert's date and age, when that age was last whole.
     lead_s: Option<u32>,
+    /// Its age at some time by a witness, where its own has a break. A witness may lie, so this ends no alert.
+    witnessed: Option<(Instant, Duration)>,
     /// Another key's version holds, or its file has ended this. This one is kept for its dossier and for that key's revocation, but would sound if it spread first.
     pub is_replaced: bool,
 }
@@ -55,7 +54,8 @@ impl Held {
             is_possible.then(|| least.max(Duration::from_secs(age_s.max(0).cast_unsigned())))
         };
         let by_clocks = || self.lead_s.into_iter().chain(clocks.lead_s()).filter_map(by_clock).min();
-        Ages { least, most: self.bulletin.is_age_whole.then_some(least).or_else(by_clocks) }
+        let witnessed = self.witnessed.map(|(then, age)| least.max(age + (now - then)));
+        Ages { least, most: self.bulletin.is_age_whole.then_some(least).or(witnessed).or_else(by_clocks) }
     }
 }
 
@@ -68,10 +68,20 @@ fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
     Change::Keep(alert.id, record)
 }
 
+#[derive(Clone, Copy)]
+struct Allowances {
+    /// For new alerts, and for old ones.
+    air: [Allowance; 2],
+    intake: Allowance,
+}
+
+const FRESH: Allowances = Allowances { air: [Allowance::AIR; 2], intake: Allowance::INTAKE };
+
 pub struct Alerts {
     ledger: Ledger<Held>,
-    /// The keys whose alerts hold, each with how much of its two allowances was in use at some time.
-    keys: BTreeMap<ResidentKey, [(Instant, Duration); 2]>,
+    /// The keys whose alerts hold, each with its allowances.
+    keys: BTreeMap<ResidentKey, Allowances>,
+    arrivals: u64,
     warnable: Nodes,
     /// When the live ones' ages were last written down.
     saved_at: Instant,
@@ -82,6 +92,7 @@ impl Alerts {
         let mut alerts = Self {
             ledger: Ledger::default(),
             keys: BTreeMap::new(),
+            arrivals: 0,
             warnable: Nodes::new(),
             saved_at: Instant::ZERO,
         };
@@ -91,7 +102,7 @@ impl Alerts {
 
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
         let keys = plan.alert_signers().map(|alerter| ResidentKey(alerter.key));
-        self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or_default())).collect();
+        self.keys = keys.map(|key| (key, self.keys.get(&key).copied().unwrap_or(FRESH))).collect();
         self.warnable = warnable(&plan.region).collect();
         let revoked = self.ledger.remove(|alert| !self.keys.contains_key(&alert.thread.key));
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
@@ -159,19 +170,47 @@ impl Alerts {
         self.ledger.iter().map(|(_, held)| held).filter(move |held| now < held.expires_at)
     }
 
-    /// With their ages. Each comes after any alert or CAP message that has replaced it, so that it sounds in no app.
-    pub fn live_signed(&self, now: Instant, clocks: &Clocks) -> impl Iterator<Item = (&Signed, Ages)> {
+    /// Each comes after any alert or CAP message that has replaced it, so that it sounds in no app.
+    pub fn for_apps(&self, now: Instant) -> impl Iterator<Item = &(Signed, Held)> {
         let mut live = Vec::from_iter(self.ledger.iter().filter(|(_, held)| now < held.expires_at));
         live.sort_by_cached_key(|(signed, held)| {
             let alert = signed.alert();
             let source = alert.extras.source.filter(|_| alert.warning.is_some());
             (held.is_replaced, source.map(|it| Reverse((it.sent_s, signed.issued_s - signed.thread.begun_s))))
         });
-        live.into_iter().map(move |(alert, held)| (alert, held.ages(now, alert, clocks)))
+        live.into_iter()
+    }
+
+    /// The same with their ages.
+    pub fn live_signed(&self, now: Instant, clocks: &Clocks) -> impl Iterator<Item = (&Signed, Ages)> {
+        self.for_apps(now).map(move |(alert, held)| (alert, held.ages(now, alert, clocks)))
+    }
+
+    pub fn signers_digest(&self) -> SignersDigest {
+        signers_digest(self.keys.keys().copied())
     }
 
     pub fn ages(&self, now: Instant, alert: &Signed, clocks: &Clocks) -> Option<Ages> {
         self.get(alert.id).filter(|held| now < held.expires_at).map(|held| held.ages(now, alert, clocks))
+    }
+
+    /// The live ones whose age has a break that no witness has bridged.
+    pub fn uncounted(&self, now: Instant) -> impl Iterator<Item = BulletinId> {
+        self.live(now)
+            .filter(|held| !held.bulletin.is_age_whole && held.witnessed.is_none())
+            .map(|held| held.bulletin.id)
+    }
+
+    pub fn witness(
+        &mut self,
+        now: Instant,
+        id: BulletinId,
+        age: Duration,
+        clocks: &Clocks,
+    ) -> Option<Change> {
+        let (alert, held) = self.ledger.iter_mut().find(|(alert, _)| alert.id == id)?;
+        held.witnessed = Some((now, age));
+        Some(Change::Alert(alert.clone(), held.ages(now, alert, clocks)))
     }
 
     /// A restart breaks every age, so what the whole ones show of this node's clock is written down.
@@ -201,30 +240,54 @@ impl Alerts {
             self.saved_at = now;
         }
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
-        let held = Held { bulletin, expires_at, airs_at: now, lead_s, is_replaced: false };
+        let held = Held {
+            bulletin,
+            expires_at,
+            airs_at: now,
+            awaits: None,
+            lead_s,
+            witnessed: None,
+            is_replaced: false,
+        };
+        self.charge_aired(now);
         let displaced = self.ledger.insert(alert, held);
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));
         Ok(())
     }
 
-    /// How long a key's next alert of this age would wait for the air.
-    pub fn wait(&self, now: Instant, key: &ResidentKey, age: Duration) -> Duration {
-        self.in_use(now, key, age).saturating_sub(PERIOD)
+    /// How long a key's next alert must wait before this node takes it from an app.
+    pub fn wait(&self, now: Instant, key: &ResidentKey) -> Duration {
+        self.keys.get(key).map_or(Duration::ZERO, |it| it.intake.allows_at(now) - now)
     }
 
-    fn in_use(&self, now: Instant, key: &ResidentKey, age: Duration) -> Duration {
-        let (at, used) = self.keys.get(key).map(|both| both[usize::from(age > OLD)]).unwrap_or_default();
-        used.saturating_sub(now - at)
-    }
-
-    /// Every alert counts, by whatever carrier it came, so a channel's members together keep to one allowance.
+    /// Every alert counts, by whatever carrier it came, so a channel's members together keep to one allowance. Of those
+    /// that must wait for it, the latest goes first.
     pub fn charge(&mut self, now: Instant, alert: &Signed, age: Duration) {
-        let key = alert.thread.key;
-        let (airs_at, used) = (now + self.wait(now, &key, age), self.in_use(now, &key, age));
+        let (key, which) = (alert.thread.key, usize::from(age > OLD));
+        let Some(allowances) = self.keys.get_mut(&key) else { return };
         let Some((_, held)) = self.ledger.iter_mut().find(|(held, _)| held.id == alert.id) else { return };
-        held.airs_at = airs_at;
-        let cost = PERIOD * (held.bulletin.packed.len() as u32 + FRAMING_BYTES) / ALLOWANCE_BYTES;
-        self.keys.entry(key).and_modify(|both| both[usize::from(age > OLD)] = (now, used + cost));
+        self.arrivals += 1;
+        held.awaits = Some((which, self.arrivals));
+        allowances.intake.spend(now, held.bulletin.packed.len());
+        let own = self.ledger.iter_mut().filter(|(it, _)| it.thread.key == key).map(|(_, held)| held);
+        let mut waiting = Vec::from_iter(own.filter(|held| held.awaits.is_some_and(|it| it.0 == which)));
+        waiting.sort_by_key(|held| Reverse(held.awaits));
+        let mut foreseen = allowances.air[which];
+        for held in waiting {
+            held.airs_at = foreseen.allows_at(now);
+            foreseen.spend(held.airs_at, held.bulletin.packed.len());
+        }
+    }
+
+    /// So one that is replaced while it waits costs nothing.
+    fn charge_aired(&mut self, now: Instant) {
+        for (alert, held) in self.ledger.iter_mut().filter(|(_, held)| held.airs_at <= now) {
+            if let Some(((which, _), allowances)) =
+                held.awaits.take().zip(self.keys.get_mut(&alert.thread.key))
+            {
+                allowances.air[which].spend(held.airs_at, held.bulletin.packed.len());
+            }
+        }
     }
 
     pub fn save(&self, now: Instant, id: BulletinId, changes: &mut VecDeque<Change>) {

@@ -13,6 +13,7 @@ use harbor_region::Plan;
 
 use super::{Change, Record};
 use crate::clocks::{Clocks, excess_s};
+use crate::timeline::Timeline;
 
 #[derive(Default)]
 pub struct Departures(BTreeMap<ResidentKey, Departure>);
@@ -46,6 +47,13 @@ impl Heard {
     }
 }
 
+impl Departure {
+    /// A key may leave the list more than once.
+    fn event(&self, key: &ResidentKey) -> BulletinId {
+        BulletinId::of(&[&key.0[..], &self.signed_s.to_le_bytes()].concat())
+    }
+}
+
 impl Departures {
     pub fn follow(&mut self, plan: &Plan, changes: &mut VecDeque<Change>) {
         let mut before = std::mem::take(&mut self.0);
@@ -61,8 +69,26 @@ impl Departures {
         self.0.contains_key(key)
     }
 
-    pub fn date(&mut self, now: Instant, clocks: &Clocks, changes: &mut VecDeque<Change>) {
+    pub fn has_event(&self, event: BulletinId) -> bool {
+        self.0.iter().any(|(key, it)| it.event(key) == event)
+    }
+
+    /// The departure that would bar this alert if it came first, as an event of the timeline.
+    pub fn event_against(&self, alert: &Signed) -> Option<BulletinId> {
+        let it = self.0.get(&alert.thread.key)?;
+        (it.signed_s <= alert.thread.begun_s.into() && alert.alert().warning.is_some())
+            .then(|| it.event(&alert.thread.key))
+    }
+
+    pub fn date(
+        &mut self,
+        now: Instant,
+        clocks: &Clocks,
+        timeline: &mut Timeline,
+        changes: &mut VecDeque<Change>,
+    ) {
         for (&key, it) in self.0.iter_mut().filter(|(_, it)| it.heard.is_none() || it.heard_at.is_some()) {
+            timeline.note(now, it.event(&key), (now - it.heard_at.unwrap_or(now)).as_secs() as u32);
             let Some(unix_s) = clocks.own_s(*it.heard_at.get_or_insert(now)) else { continue };
             let heard = Heard { unix_s, lead_s: clocks.lead_s().unwrap_or(0) };
             let is_same = |old: Heard| {
@@ -76,18 +102,29 @@ impl Departures {
     }
 
     /// From this node's store. False unless the plan has left that key out.
-    pub fn recall(&mut self, key: ResidentKey, heard: Heard) -> bool {
-        self.0.get_mut(&key).map(|it| (it.heard, it.heard_at) = (Some(heard), None)).is_some()
+    pub fn recall(&mut self, key: ResidentKey, heard: Heard, timeline: &mut Timeline) -> bool {
+        let Some(it) = self.0.get_mut(&key) else { return false };
+        if it.heard_at.take().is_some() {
+            timeline.forget(it.event(&key));
+        }
+        it.heard = Some(heard);
+        true
     }
 
     /// From a copy, for a store that has lost it. One from before the plan may be of an earlier departure,
     /// unless it is only as early as two sound clocks can differ.
-    pub fn take_in(&mut self, key: ResidentKey, heard: Heard, changes: &mut VecDeque<Change>) {
+    pub fn take_in(
+        &mut self,
+        key: ResidentKey,
+        heard: Heard,
+        timeline: &mut Timeline,
+        changes: &mut VecDeque<Change>,
+    ) {
         let is_lost = |it: &Departure| {
             (it.heard.is_none() || it.heard_at.is_some())
                 && excess_s(it.signed_s.cast_signed() - i64::from(heard.unix_s)).is_none()
         };
-        if self.0.get(&key).is_some_and(is_lost) && self.recall(key, heard) {
+        if self.0.get(&key).is_some_and(is_lost) && self.recall(key, heard, timeline) {
             changes.push_back(heard.keep(key));
         }
     }
@@ -97,22 +134,32 @@ impl Departures {
     }
 
     /// `own_s` is what this node's wall clock reads. That may have been fast when the plan came, or its neighbours' slow, so
-    /// it takes two witnesses to overrule it. Within one run, a whole age is proof enough.
-    pub fn bars(&self, alert: &Signed, own_s: Option<u32>, whole_age: Option<Duration>) -> bool {
-        let Some(Departure { signed_s, heard, heard_at }) = self.0.get(&alert.thread.key) else {
+    /// it takes two witnesses to overrule it. Where nodes have counted `since_s`, the time since the plan came, a whole age is proof enough.
+    pub fn bars(
+        &self,
+        alert: &Signed,
+        own_s: Option<u32>,
+        whole_age: Option<Duration>,
+        since_s: Option<u32>,
+    ) -> bool {
+        let Some(Departure { heard, .. }) = self.0.get(&alert.thread.key) else {
             return false;
         };
         let begun_s = alert.thread.begun_s;
+        let thread_age_s = whole_age.map(|age| age.as_secs() + u64::from(alert.issued_s - begun_s));
+        let is_later_by_count =
+            thread_age_s.zip(since_s).is_some_and(|(age_s, since_s)| age_s < since_s.into());
+        let is_later_by_clock_now =
+            own_s.zip(since_s).is_some_and(|(own_s, since_s)| own_s.saturating_sub(since_s) <= begun_s);
         let is_later = |Heard { unix_s, lead_s }| {
             let (by_neighbours_s, own_s) = (unix_s.saturating_sub(lead_s), own_s.unwrap_or(0));
             let has_gone_back = (by_neighbours_s..unix_s).contains(&own_s);
-            let thread_age_s = whole_age.map(|age| age.as_secs() + u64::from(alert.issued_s - begun_s));
             let is_younger = thread_age_s.is_some_and(|age_s| u64::from(unix_s) + age_s < own_s.into());
             unix_s <= begun_s
-                || is_younger && heard_at.is_some()
-                || by_neighbours_s <= begun_s && (is_younger || has_gone_back)
+                || is_later_by_count
+                || by_neighbours_s <= begun_s && (is_younger || has_gone_back || is_later_by_clock_now)
         };
-        *signed_s <= begun_s.into() && heard.is_none_or(is_later) && alert.alert().warning.is_some()
+        self.event_against(alert).is_some() && heard.is_none_or(is_later)
     }
 }
 
@@ -126,7 +173,12 @@ mod tests {
             let key = ResidentKey([7; 32]);
             let mut departures =
                 Departures([(key, Departure { signed_s: 100_000, ..Departure::default() })].into());
-            departures.take_in(key, Heard { unix_s, lead_s: 0 }, &mut VecDeque::new());
+            departures.take_in(
+                key,
+                Heard { unix_s, lead_s: 0 },
+                &mut Timeline::new(Instant::ZERO, &[0; 32]),
+                &mut VecDeque::new(),
+            );
             assert_eq!(departures.records().count() == 1, is_taken);
         }
     }

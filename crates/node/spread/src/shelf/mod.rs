@@ -1,8 +1,10 @@
 //! The bulletins that this node holds, and what its driver must do as they change.
 
 mod alerts;
+mod allowance;
 mod departures;
 mod plans;
+mod witnessing;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,12 +17,12 @@ use harbor_region::Plan;
 use harbor_region::delta::{self, Base};
 use serde::{Deserialize, Serialize};
 
-pub use self::alerts::Ages;
-use self::alerts::Alerts;
+pub use self::alerts::{Ages, Alerts};
 use self::departures::{Departures, Heard};
 use self::plans::Plans;
 use crate::bulletin::{Bulletin, Content};
 use crate::clocks::Clocks;
+use crate::timeline::{Moments, Timeline};
 
 /// So many that it has no more use for are remembered, so as not to ask for them again.
 const MOST_DECLINED: usize = 256;
@@ -52,6 +54,8 @@ pub enum Record {
         unix_s: u32,
         lead_s: u32,
     },
+    /// What a neighbour that outlasts this run could place in time.
+    Moments(Moments),
 }
 
 #[derive(Debug)]
@@ -88,6 +92,11 @@ pub struct Shelf {
     pub departures: Departures,
     pub plans: Plans,
     pub clocks: Clocks,
+    pub timeline: Timeline,
+    /// It has come to want marks that it hasn't asked for.
+    pub has_new_questions: bool,
+    /// Former alerters' alerts that wait for a witness, each until some time.
+    doubted: VecDeque<(Instant, BulletinId, Bulletin)>,
     declined: VecDeque<BulletinId>,
     /// Replaced alerts that have come by air ahead of what replaced them.
     early: VecDeque<(Signed, Bulletin)>,
@@ -99,7 +108,7 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(plan: &Plan) -> Self {
+    pub fn new(plan: &Plan, timeline: Timeline) -> Self {
         let (plans, clocks, declined, early, may_have_passed, undecided, changes) = Default::default();
         let mut departures = Departures::default();
         departures.follow(plan, &mut VecDeque::new());
@@ -108,6 +117,9 @@ impl Shelf {
             departures,
             plans,
             clocks,
+            timeline,
+            has_new_questions: false,
+            doubted: VecDeque::new(),
             declined,
             early,
             may_have_passed,
@@ -122,6 +134,7 @@ impl Shelf {
             || self.plans.knows(id)
             || self.declined.contains(&id)
             || self.early.iter().any(|(it, _)| it.id == id)
+            || self.doubted.iter().any(|(.., it)| it.id == id)
     }
 
     pub fn is_replaced(&self, id: BulletinId) -> bool {
@@ -175,17 +188,19 @@ impl Shelf {
 
     /// Returns what to pass on, which for a plan is its difference from this node's last.
     pub fn take(&mut self, now: Instant, bulletin: Bulletin) -> Result<Bulletin, Rejection> {
+        if self.waits_for_witness(now, &bulletin) { Err(Rejection::Stale) } else { self.judge(now, bulletin) }
+    }
+
+    /// The same, on what is known now.
+    pub fn judge(&mut self, now: Instant, bulletin: Bulletin) -> Result<Bulletin, Rejection> {
         let id = bulletin.id;
         let taken = match bulletin.unpack().ok_or(Rejection::Damaged)? {
             Content::Alert(bytes) => {
                 self.date_departures(now);
-                let (own_s, whole_age) =
-                    (self.clocks.own_s(now), bulletin.is_age_whole.then(|| bulletin.age(now)));
-                self.alerts.open(bytes).and_then(|signed| {
-                    match self.departures.bars(&signed, own_s, whole_age) {
-                        true => Err(Rejection::Stale),
-                        false => self.take_alert(now, signed, bulletin),
-                    }
+                let whole_age = bulletin.is_age_whole.then(|| bulletin.age(now));
+                self.alerts.open(bytes).and_then(|signed| match self.bars(now, &signed, whole_age) {
+                    true => Err(Rejection::Stale),
+                    false => self.take_alert(now, signed, bulletin),
                 })
             }
             Content::Plan(delta) => self.plans.apply(&delta).and_then(|signed| self.take_plan(now, signed)),
@@ -207,6 +222,10 @@ impl Shelf {
         self.alerts.insert(now, signed.clone(), bulletin.clone(), None, &mut self.changes)?;
         self.alerts.review();
         self.may_have_passed = true;
+        match bulletin.is_age_whole {
+            true => self.timeline.note(now, signed.id, bulletin.age(now).as_secs() as u32),
+            false => self.has_new_questions = true,
+        }
         self.alerts.charge(now, &signed, bulletin.age(now));
         self.alerts.save(now, signed.id, &mut self.changes);
         self.alerts.measure_clock(now, &self.clocks, &mut self.changes);
@@ -225,7 +244,7 @@ impl Shelf {
     pub fn date_departures(&mut self, now: Instant) {
         // A record that waits for the driver's plan may have the date.
         if self.undecided.is_empty() {
-            self.departures.date(now, &self.clocks, &mut self.changes);
+            self.departures.date(now, &self.clocks, &mut self.timeline, &mut self.changes);
         }
     }
 
@@ -245,6 +264,7 @@ impl Shelf {
                 self.undecided.push(record);
             }
         }
+        self.has_new_questions = true;
         self.alerts.review();
     }
 
@@ -252,9 +272,12 @@ impl Shelf {
         let (signed, age_s, lead_s) = match record {
             Record::Alert { signed, age_s } => (signed, *age_s, None),
             Record::AlertAndLead { signed, age_s, lead_s } => (signed, *age_s, Some(*lead_s)),
+            Record::Moments(moments) => return self.timeline.recall(moments),
             Record::Plan { delta } => return self.plans.keep(delta, &mut self.changes),
             Record::Departure { .. } | Record::DepartureAndLead { .. } => {
-                return record.departure().is_some_and(|(key, heard)| self.departures.recall(key, heard));
+                return record
+                    .departure()
+                    .is_some_and(|(key, heard)| self.departures.recall(key, heard, &mut self.timeline));
             }
         };
         self.alerts.open(signed.clone()).is_ok_and(|signed| {
@@ -287,6 +310,7 @@ impl Shelf {
                 self.changes.push_back(Change::Forget(record.id()));
             }
         }
+        self.has_new_questions = true;
         self.alerts.review();
     }
 }
@@ -308,6 +332,7 @@ impl Record {
             | Self::AlertAndLead { signed: bytes, .. }
             | Self::Plan { delta: bytes } => BulletinId::of(bytes),
             Self::Departure { key, .. } | Self::DepartureAndLead { key, .. } => BulletinId::of(key),
+            Self::Moments(moments) => moments.id(),
         }
     }
 }

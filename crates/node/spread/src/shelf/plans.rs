@@ -130,6 +130,19 @@ impl Plans {
         delta::apply(newest.base(), delta).map(Bytes::from).ok_or(Rejection::Forged)
     }
 
+    /// Only where a plan enters the network. What a neighbour has taken in time still reaches a node that was off.
+    pub fn bar_if_lapsed(&mut self, signed: &[u8], now_s: u32) -> Result<(), Rejection> {
+        let newest = self.newest.as_ref().filter(|newest| newest.signed != signed);
+        let newer =
+            newest.and_then(|it| Plan::open(signed, &it.founder).ok().filter(|plan| plan.serial > it.serial));
+        let Some((serial, Err(error))) = newer.map(|plan| (plan.serial, plan.is_in_time(now_s.into())))
+        else {
+            return Ok(());
+        };
+        self.barred = Some((serial, error));
+        Err(Rejection::Barred)
+    }
+
     /// Returns the plan, and the step to it.
     pub fn advance(
         &mut self,

@@ -15,12 +15,15 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::afar::Afar;
 use crate::air::{Air, Context, Member, hears, is_leaf};
 use crate::bulletin::Bulletin;
 use crate::clocks::Clocks;
 use crate::fountain::Assemblies;
+use crate::inquiry::Inquiry;
 use crate::link::Link;
 use crate::shelf::{Ages, Change, Record, Rejection, Shelf};
+use crate::timeline::Timeline;
 
 /// A channel whose frames hold less news than this carries no bulletins.
 const LEAST_ROOM_BYTES: usize = Urgency::LEAST_FLASH_ROOM_BYTES;
@@ -43,6 +46,7 @@ pub struct Spread {
     me: NodeId,
     rng: ChaCha8Rng,
     shelf: Shelf,
+    afar: Afar,
     assemblies: Assemblies,
     /// Apart, so that a revoked node's symbols spoil no others.
     hearsay: Assemblies,
@@ -51,6 +55,7 @@ pub struct Spread {
     /// Those that were up under the last plan, until they are reported afresh.
     earlier_links: BTreeMap<Way, Link>,
     airs: BTreeMap<Way, (PortId, Air)>,
+    inquiries: BTreeMap<Way, Inquiry>,
     express: Express,
     due: Vec<(Way, Urgency)>,
     /// The channels on which a contact has come up since the driver last looked.
@@ -74,8 +79,10 @@ macro_rules! context {
 }
 
 mod borders;
+mod counties;
 mod file;
 mod rider;
+mod witnesses;
 
 impl Spread {
     /// `room` gives the most news that one frame of a metered segment holds.
@@ -87,17 +94,19 @@ impl Spread {
         room: impl Fn(Way) -> usize,
     ) -> Self {
         let (assemblies, hearsay, links, airs, due, answered, stats) = Default::default();
-        let (rng, shelf) = (ChaCha8Rng::from_seed(seed), Shelf::new(graph.plan()));
+        let (rng, shelf) = (ChaCha8Rng::from_seed(seed), Shelf::new(graph.plan(), Timeline::new(now, &seed)));
         let mut spread = Self {
             graph: graph.clone(),
             me,
             rng,
             shelf,
+            afar: Afar::default(),
             assemblies,
             hearsay,
             links,
             earlier_links: BTreeMap::new(),
             airs,
+            inquiries: BTreeMap::new(),
             express: Express::default(),
             due,
             answered,
@@ -169,12 +178,8 @@ impl Spread {
     pub fn take_in(&mut self, now: Instant, record: Record) {
         let taken = match record {
             Record::Plan { delta } => self.shelf.take(now, Bulletin::of_plan(&delta)),
-            Record::Departure { .. } | Record::DepartureAndLead { .. } => {
-                let Shelf { departures, changes, .. } = &mut self.shelf;
-                record
-                    .departure()
-                    .into_iter()
-                    .for_each(|(key, heard)| departures.take_in(key, heard, changes));
+            Record::Departure { .. } | Record::DepartureAndLead { .. } | Record::Moments(_) => {
+                self.shelf.take_in_time(record);
                 self.deadline = Some(now);
                 return;
             }
@@ -190,12 +195,15 @@ impl Spread {
 
     /// A signed plan from the operator or an app.
     pub fn publish(&mut self, now: Instant, signed: Bytes) -> Result<(), Rejection> {
+        if let Some(now_s) = self.shelf.clocks.own_s(now) {
+            self.shelf.plans.bar_if_lapsed(&signed, now_s)?;
+        }
         let taken = self.shelf.take_plan(now, signed);
         self.pass_on(now, taken, None)
     }
 
     /// An alert from its signer's app, or a revision from any alerter's. Returns how long the app must wait if the
-    /// alert's key is over its allowance.
+    /// alert's key has flooded this node.
     pub fn issue(
         &mut self,
         now: Instant,
@@ -210,14 +218,14 @@ impl Spread {
         if !is_listed || signer != *sender && !signed.may_end_others() {
             return Err(Rejection::Forged);
         }
-        if self.shelf.departures.bars(&signed, self.shelf.clocks.own_s(now), None) {
+        if self.shelf.bars(now, &signed, None) {
             return Err(Rejection::Stale);
         }
         if !self.shelf.alerts.admits(&signed) {
             let is_known = self.shelf.alerts.has_thread_of(&signed);
             return Err(if is_known { Rejection::Stale } else { Rejection::CrowdedOut });
         }
-        let wait = self.shelf.alerts.wait(now, &signer, age);
+        let wait = self.shelf.alerts.wait(now, &signer);
         if !wait.is_zero() {
             return Ok(Some(wait));
         }
@@ -231,9 +239,9 @@ impl Spread {
         self.shelf.alerts.live_signed(now, &self.shelf.clocks)
     }
 
-    /// The records of when this node learnt that each former alerter had left.
-    pub fn departures(&self) -> impl Iterator<Item = Record> {
-        self.shelf.departures.records()
+    /// The records of when this node learnt that each former alerter had left, and of what a witness could place.
+    pub fn times(&self) -> impl Iterator<Item = Record> {
+        self.shelf.departures.records().chain(self.shelf.timeline.records())
     }
 
     pub fn held_plans(&self) -> Vec<Bytes> {
@@ -306,11 +314,15 @@ impl Spread {
         if self.deadline.is_some_and(|at| at <= now) {
             self.review(now);
         }
+        if !self.shelf.changes.is_empty() {
+            self.afar.handle_change(now);
+        }
+        self.afar.drive(now, self.graph.plan(), self.me, &self.shelf.alerts);
         self.revision != revision || !self.shelf.changes.is_empty()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
+        self.deadline.into_iter().chain(self.afar.deadline()).min()
     }
 
     pub fn stats(&self, now: Instant) -> Stats {
@@ -327,14 +339,23 @@ impl Spread {
             let taken = self.shelf.take(now, bulletin);
             _ = self.pass_on(now, taken, None);
         }
+        while let Some(bulletin) = self.shelf.poll_judged(now) {
+            let taken = self.shelf.judge(now, bulletin);
+            _ = self.pass_on(now, taken, None);
+        }
         self.shelf.alerts.drive(now, &mut self.shelf.changes);
         self.shelf.date_departures(now);
+        self.shelf.save_timeline(now);
+        self.review_inquiries(now);
         self.airs.values_mut().for_each(|(port, air)| air.drive(context!(self, now, *port)));
         self.links.values_mut().for_each(|link| link.drive(now));
-        let links =
-            self.links.iter().filter(|(_, link)| link.is_due()).map(|(&way, _)| (way, Urgency::Routine));
-        let airs =
-            self.airs.iter().filter_map(|(&way, (_, air))| Some((way, air.urgency(now, &self.shelf)?)));
+        let inquires_at = |way| self.inquiries.get(way)?.due_at(now, &self.shelf.timeline);
+        let inquires = |way| inquires_at(way).is_some_and(|at| at <= now);
+        let links = self.links.iter().filter(|(way, link)| link.is_due() || inquires(*way));
+        let links = links.map(|(&way, _)| (way, Urgency::Routine));
+        let airs = self.airs.iter().filter_map(|(way, (_, air))| {
+            Some((*way, air.urgency(now, &self.shelf).or(inquires(way).then_some(Urgency::Routine))?))
+        });
         let due = Vec::from_iter(links.chain(airs));
         // A carrier that was given nothing asks again only once the revision has moved.
         self.revision += u64::from(!due.is_empty() || !self.due.is_empty());
@@ -345,6 +366,8 @@ impl Spread {
             .filter_map(|(_, air)| air.deadline(now))
             .chain(self.links.values().filter_map(|link| link.repeats_at))
             .chain(self.shelf.alerts.deadline())
+            .chain(self.shelf.judges_at())
+            .chain(self.inquiries.keys().filter_map(inquires_at).filter(|&at| now < at))
             .min();
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_carrier::{ContactState, SegmentId};
+use harbor_carrier::{ContactState, SegmentId, Urgency};
 use harbor_region::NodeId;
 use harbor_routing::CarrierId;
 use harbor_tap::{Express, Precedence, Rider, Way};
@@ -10,8 +10,10 @@ use harbor_tap::{Express, Precedence, Rider, Way};
 use super::Spread;
 use crate::air::{Air, Context};
 use crate::fountain::Progress;
+use crate::inquiry::Inquiry;
 use crate::link::Link;
 use crate::shelf::Rejection;
+use crate::timeline::Mark;
 use crate::wire::{Message, Symbol, TOPIC, Wanted};
 
 impl Rider for Spread {
@@ -49,6 +51,18 @@ impl Rider for Spread {
     }
 
     fn message(&mut self, now: Instant, way: Way, most_bytes: usize, _: bool) -> Option<Bytes> {
+        let timeline = &self.shelf.timeline;
+        let is_due = |it: &&mut Inquiry| it.due_at(now, timeline).is_some_and(|at| at <= now);
+        let is_pressed =
+            self.airs.get(&way).is_some_and(|(_, air)| air.urgency(now, &self.shelf) == Some(Urgency::Flash));
+        if let Some(inquiry) = self.inquiries.get_mut(&way).filter(is_due).filter(|_| !is_pressed)
+            && let Some(bytes) =
+                inquiry.message(now, timeline, &Vec::from_iter(self.shelf.wanted_marks(now)), most_bytes)
+        {
+            self.stats.other_air_bytes += if self.airs.contains_key(&way) { bytes.len() as u64 } else { 0 };
+            self.review(now);
+            return Some(bytes);
+        }
         let message = match self.airs.get_mut(&way) {
             Some((port, air)) => {
                 let (bytes, is_alert) = air.message(context!(self, now, *port), most_bytes)?;
@@ -64,8 +78,14 @@ impl Rider for Spread {
 
     fn handle_message(&mut self, now: Instant, way: Way, from: NodeId, bytes: &[u8]) -> bool {
         self.deadline = Some(now);
-        match (Message::decode(bytes), self.airs.get_mut(&way), self.links.get_mut(&way)) {
+        let message = Message::decode(bytes);
+        let is_stamped = matches!(message, Some(Message::StampedSummary(..)));
+        if let Some(Message::StampedSummary(_, (run, age_s))) = message {
+            self.hear_marks(now, way, from, &[], &[(Mark::Start(run), age_s)]);
+        }
+        match (message, self.airs.get_mut(&way), self.links.get_mut(&way)) {
             (None, ..) => return false,
+            (Some(Message::Marks { asked, ages }), ..) => self.hear_marks(now, way, from, &asked, &ages),
             (Some(Message::Clock { unix_s, is_answer }), ..) => {
                 self.hear_clock(now, way, from, unix_s, is_answer)
             }
@@ -73,16 +93,16 @@ impl Rider for Spread {
             (Some(Message::ReplacedSymbol(symbol)), ..) => {
                 return self.hear_symbol(now, way, from, symbol, true);
             }
-            (Some(Message::Summary(summary)), Some((port, air)), _) => {
+            (Some(Message::Summary(summary) | Message::StampedSummary(summary, _)), Some((port, air)), _) => {
                 // With the same plan and nothing more, it has nothing that replaces them.
                 let shelf = &mut self.shelf;
                 if summary.plan == shelf.plans.serial() && summary.alerts.iter().all(|&id| shelf.knows(id)) {
                     shelf.reconsider(&summary.alerts);
                 }
-                air.hear_summary(context!(self, now, *port), from, &summary);
+                air.hear_summary(context!(self, now, *port), from, &summary, is_stamped);
                 summary.alerts.iter().for_each(|&id| self.hear_holder(from, id));
             }
-            (Some(Message::Summary(summary)), _, Some(link)) => {
+            (Some(Message::Summary(summary) | Message::StampedSummary(summary, _)), _, Some(link)) => {
                 link.hear_summary(now, &summary, &mut self.shelf)
             }
             (
@@ -110,7 +130,7 @@ impl Rider for Spread {
             _ => air.rescue_if_renumbered(cx, serial),
         };
         match (Message::decode(bytes), self.airs.get_mut(&way)) {
-            (Some(Message::Summary(summary)), Some((port, air))) => {
+            (Some(Message::Summary(summary) | Message::StampedSummary(summary, _)), Some((port, air))) => {
                 air.ask_for_plan(context!(self, now, *port), from, &summary);
                 rescue(air, context!(self, now, *port), summary.plan);
             }
@@ -143,6 +163,7 @@ impl Rider for Spread {
         let earlier = self.earlier_links.remove(&way);
         match state {
             ContactState::Up | ContactState::Suspect | ContactState::Foreign | ContactState::Unheard => {
+                let is_new = !self.links.contains_key(&way);
                 self.links.entry(way).or_insert_with(|| {
                     let mut link =
                         Link::greeting(now, matches!(state, ContactState::Foreign | ContactState::Unheard));
@@ -152,6 +173,9 @@ impl Rider for Spread {
                     earlier.inspect(|earlier| link.carry_on(earlier));
                     link
                 });
+                if is_new {
+                    self.inquire(now, way);
+                }
             }
             ContactState::Down => _ = self.links.remove(&way),
         }

@@ -25,6 +25,7 @@ pub fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>)
         is_test: false,
         area: Area::default(),
         wordings: wordings(text),
+        details: Default::default(),
     };
     let alert = Alert { issued_s, revises_s, kept_s: 21_600, warning: text.map(warning), ..Alert::default() };
     Signed::new(&app_key(signer), alert).expect("a sound alert")
@@ -189,6 +190,22 @@ fn a_stolen_key_gets_little_air_delays_no_other_key_and_can_be_revoked() {
     net.ask(0, BulletinRequest::Publish(sign(&region, 2)));
     net.run(120);
     (0..3).for_each(|node| assert_holds(&mut net, node, &[&flood]));
+}
+
+#[test]
+fn an_order_after_many_lesser_alerts_sounds_at_once_where_it_needs_no_air_and_is_the_next_on_it() {
+    let (mut net, mut rng) = (Net::new(&chain(2)), ChaCha8Rng::seed_from_u64(1));
+    for step in 0..40 {
+        let notice = String::from_iter((0..500).map(|_| rng.random_range('!'..='~')));
+        issue(&mut net, 0, &alert(0, [1000 + step, 0], Some(&notice)));
+    }
+    let order = alert(0, [2000, 0], Some("Leave now"));
+    issue(&mut net, 0, &order);
+    assert!(alerts_told(&net, 0).contains(order.bytes()));
+    net.run(360);
+    assert!(alerts_told(&net, 1).contains(order.bytes()) && alerts_told(&net, 1).len() < 20);
+    net.run(4 * HOUR_S);
+    assert_eq!(alerts_told(&net, 1).len(), 41);
 }
 
 #[test]
@@ -368,26 +385,26 @@ fn a_fast_node_bounds_an_age_by_its_count_then_by_what_that_showed_and_else_by_i
             .expect("an alert")
             .map(|age| age.as_secs() / HOUR_S)
     };
-    let restart = |net: &mut Net, node, lead_h| {
-        net.kill(node);
+    // All of them, so that none is a witness.
+    let restart = |net: &mut Net, leads_h: &[u64]| {
+        (0..3).for_each(|node| net.kill(node));
         net.run(HOUR_S);
-        net.start(node);
-        set_clock(net, node, lead_h);
+        (0..3).for_each(|node| net.start(node));
+        (1..).zip(leads_h).for_each(|(node, &lead_h)| set_clock(net, node, lead_h));
     };
     set_clock(&mut net, 1, 96);
     issue(&mut net, 0, &alert(0, [120, 0], Some("Leave the lower town")));
     net.run(HOUR_S + 60);
     (1..3).for_each(|node| net.attach(node));
     assert_eq!([1, 2].map(|node| oldest_h(&net, node)), [Some(1); 2]);
-    restart(&mut net, 1, 96);
+    restart(&mut net, &[96]);
     assert_eq!(oldest_h(&net, 1), Some(2));
 
     // Nothing tells this from four days with the power off, until a neighbour's clock is right.
-    restart(&mut net, 2, 96);
+    restart(&mut net, &[96, 96]);
     net.run(60);
     assert_eq!(oldest_h(&net, 2), None);
-    set_clock(&mut net, 1, 0);
-    restart(&mut net, 2, 96);
+    restart(&mut net, &[0, 96]);
     net.run(60);
     assert_eq!(oldest_h(&net, 2), Some(4));
 }
@@ -424,7 +441,10 @@ fn a_node_takes_a_warning_that_was_begun_before_it_heard_that_its_alerter_had_le
     net.run(600);
     net.kill(1);
     let [early, late] = [1500, 2500].map(|date_s| alert(0, [date_s, 0], Some("Leave")));
-    [&early, &late].into_iter().for_each(|alert| issue(&mut net, 0, alert));
+    for alert in [&early, &late] {
+        let age = Duration::from_secs(2600 - u64::from(alert.issued_s));
+        net.ask(0, BulletinRequest::Issue { alert: alert.bytes().clone(), age, is_age_whole: true });
+    }
     net.start(1);
     set_clock(&mut net, 3000);
     net.sites[0].is_deaf = false;
@@ -499,20 +519,77 @@ fn a_slow_neighbour_costs_no_warning_from_before_its_alerter_left() {
     assert_eq!(taken_from_a_former_alerter(Gateway, [-3600, 0], restart), [true, false]);
 }
 
-/// Nothing then shows whether it was fast, or its neighbour slow.
+fn long_outage(net: &mut Net) {
+    net.kill(1);
+    net.run(HOUR_S);
+    net.start(1);
+}
+
 #[test]
-#[should_panic(expected = "a former alerter warns")]
-fn known_issue_a_former_alerter_cannot_warn_at_a_fast_node_that_was_put_right_in_a_long_outage() {
-    let outage = |net: &mut Net| {
-        net.kill(1);
-        net.run(HOUR_S);
-        net.start(1);
+fn a_former_alerter_cannot_warn_at_a_fast_node_that_was_put_right_in_a_long_outage() {
+    for kind in [Gateway, Radio] {
+        assert_eq!(taken_from_a_former_alerter(kind, [3600, 0], long_outage), [true, false]);
+        let outage_and_wipe = |net: &mut Net| {
+            net.wipe(1);
+            net.run(1);
+            long_outage(net);
+        };
+        assert_eq!(taken_from_a_former_alerter(kind, [3600, 0], outage_and_wipe), [true, false]);
+    }
+}
+
+/// Apps say that it is from a former alerter.
+#[test]
+fn with_no_witness_such_a_node_bars_no_warning_from_before_its_alerter_left() {
+    let outage_of_both = |net: &mut Net| {
+        net.kill(0);
+        long_outage(net);
+        net.start(0);
     };
-    assert_eq!(
-        taken_from_a_former_alerter(Gateway, [3600, 0], outage),
-        [true, false],
-        "a former alerter warns"
-    );
+    assert!(taken_from_a_former_alerter(Gateway, [3600, 0], outage_of_both)[0]);
+}
+
+/// The most that its apps have last been told that an alert's age can be.
+fn oldest(net: &Net, node: usize) -> Option<Duration> {
+    let oldest =
+        |told: &Bulletin| if let Bulletin::Alert { oldest, .. } = told { Some(*oldest) } else { None };
+    net.sites[node].told.iter().rev().find_map(oldest).expect("an alert")
+}
+
+/// Node 0 takes an alert that a slow clock has dated, and is off for ten minutes before it passes that on. These others
+/// are off with it. Returns the bound on its age at the far end.
+fn oldest_after_an_outage(others: &[usize], meanwhile: fn(&mut Net)) -> Option<Duration> {
+    let mut net = Net::new(&chain(4));
+    net.sites[1].is_deaf = true;
+    issue(&mut net, 0, &alert(0, [1000, 0], Some("Leave")));
+    net.run(60);
+    [0].iter().chain(others).for_each(|&node| net.kill(node));
+    net.run(600);
+    net.sites[1].is_deaf = false;
+    [0].iter().chain(others).for_each(|&node| net.start(node));
+    meanwhile(&mut net);
+    net.run(600);
+    net.attach(3);
+    let told = oldest(&net, 3);
+    net.run(6 * HOUR_S);
+    let before = net.airtime;
+    net.run(24 * HOUR_S);
+    assert_eq!(net.airtime, before, "nobody asks for ever");
+    told
+}
+
+/// With that bound an app sounds it whatever its date, as the client's tests of whole ages show.
+#[test]
+fn a_neighbour_that_stayed_up_bounds_the_age_of_an_alert_whose_node_restarted_before_passing_it_on() {
+    let restart_again = |net: &mut Net| {
+        net.kill(0);
+        net.start(0);
+    };
+    for meanwhile in [|_: &mut Net| {}, restart_again] {
+        let told = oldest_after_an_outage(&[2, 3], meanwhile).expect("a bound");
+        assert!(told.abs_diff(Duration::from_secs(1260)) < Duration::from_secs(10), "{told:?}");
+    }
+    assert_eq!(oldest_after_an_outage(&[1], |_| {}), None);
 }
 
 #[test]

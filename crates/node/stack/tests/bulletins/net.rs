@@ -162,8 +162,15 @@ impl Net {
         let (to, lifetime) =
             (Mailbox { home: NodeId::numbered(to), hint: 0 }, Lifetime::at_least(Duration::from_secs(3600)));
         let envelope = Envelope { to, kind: Kind::Emergency, lifetime, sealed: vec![0; 40].into() };
-        let submit =
-            Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
+        let submit = Submit {
+            request: None,
+            envelope,
+            age: Duration::ZERO,
+            again: false,
+            seen_at: None,
+            train: None,
+            reader: None,
+        };
         self.give(from, Input::App(APP, ToNode::Submit(submit).into()));
     }
 
@@ -200,7 +207,7 @@ impl Net {
                         && !self.sites[to].is_deaf
                         && frame.len() <= self.sites[to].longest_bytes
                     {
-                        self.give(to, Input::Modem(channel, ModemEvent::Heard(frame.clone())));
+                        self.give(to, Input::Modem(channel, ModemEvent::Heard(frame.clone(), None)));
                     }
                 }
             }

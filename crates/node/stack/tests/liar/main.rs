@@ -59,7 +59,13 @@ fn false_fact(net: &Net) -> Option<Bytes> {
 /// The frames of an alert that has our own alerter's signature, which is more than a neighbour could get.
 fn replayed_alert(net: &Net) -> Vec<Bytes> {
     let wordings = vec![Wording { language: "en".into(), text: "Leave now".into() }];
-    let warning = Some(Warning { lifetime_s: 21_600, is_test: false, area: Area::default(), wordings });
+    let warning = Some(Warning {
+        lifetime_s: 21_600,
+        is_test: false,
+        area: Area::default(),
+        wordings,
+        details: Default::default(),
+    });
     let alert = Alert { issued_s: 1000, kept_s: 21_600, warning, ..Alert::default() };
     let signed = Signed::new(&app_key(BOB), alert).expect("a sound alert");
     let mut spread = Spread::new(net.now, net.atlas.graph.clone(), NodeId(1), [0; 32], |_| 150);

@@ -196,8 +196,15 @@ impl Net {
     }
 
     pub fn submit(&mut self, node: usize, envelope: Envelope) {
-        let submit =
-            Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
+        let submit = Submit {
+            request: None,
+            envelope,
+            age: Duration::ZERO,
+            again: false,
+            seen_at: None,
+            train: None,
+            reader: None,
+        };
         self.post(self.now, node, Input::App(APP, ToNode::Submit(submit).into()));
     }
 
@@ -290,7 +297,7 @@ impl Net {
         let ends_at = self.busy_until[channel.index()].max(self.now) + spec.airtime(frame.len());
         self.busy_until[channel.index()] = ends_at;
         self.post(ends_at, from, Input::Modem(channel, ModemEvent::Left));
-        self.post(ends_at, to, Input::Modem(channel, ModemEvent::Heard(frame)));
+        self.post(ends_at, to, Input::Modem(channel, ModemEvent::Heard(frame, None)));
     }
 
     /// Ann's app releases whatever Bob's is handed, as if she had its receipt.

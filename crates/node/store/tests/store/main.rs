@@ -6,6 +6,7 @@ mod damage;
 mod failing;
 mod files;
 mod space;
+mod unhurried;
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_draw::words;
-use harbor_health::{Heard, Record, Trouble};
+use harbor_health::{Heard, Record, Rounded, Stage, Trouble, Update};
 use harbor_region::{NodeId, Region};
 use harbor_status::Stuck;
 
@@ -16,6 +16,9 @@ const FULL_PERCENT: u8 = 90;
 const PRESENT: Duration = Duration::from_secs(180);
 /// No report that is over six hours old is passed on by radio, so by twice that a newer one should have come.
 pub const LONGEST_JOURNEY: Duration = Duration::from_secs(12 * 3600);
+
+/// A vehicle that has called nowhere for so long is missed.
+const LONGEST_ROUND: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Sighting {
     pub node: NodeId,
@@ -45,6 +48,8 @@ pub(crate) enum State {
     Late,
     /// It is behind a planned link, whose next window has yet to come.
     BetweenWindows,
+    /// A vehicle that is at no stop in reach, and has been within a day.
+    Away,
     Up,
 }
 
@@ -74,12 +79,16 @@ impl Sighting {
         let hindrance = record.map(|record| record.hindrance).filter(|&number| number != 0);
         let stuck = hindrance
             .map(|number| format!("an emergency can't leave it, because {}", Stuck::explain(number)));
-        let worries = stuck.into_iter().chain(worries.into_iter().map(String::from)).collect();
+        let update = record.map(|it| it.notes.update).filter(|it| it.is_trouble()).and_then(Update::words);
+        let worries = stuck.into_iter().chain(worries.into_iter().map(String::from)).chain(update).collect();
         Self { node, state, age, by_radio, record, has_latest_plan, is_witnessed: false, worries }
     }
 
     /// Tells a node that should have been heard from one that could not have been.
     pub fn explain_silence(&mut self, region: &Region, is_live: &[bool]) {
+        if region.is_vehicle(self.node) && self.age.is_some_and(|age| age <= LONGEST_ROUND) {
+            return self.state = State::Away;
+        }
         let (node, name) = (self.node, |node: NodeId| &region.node(node).name);
         let links = || links_of(region, node).filter(|(_, _, peer)| is_live[peer.index()]);
         let channels = region.channels.iter().filter(|channel| channel.members.contains(&node));
@@ -141,13 +150,33 @@ impl Sighting {
             State::Overdue => "overdue",
             State::Unreachable => "unreachable",
             State::CutOff => "cut off",
+            State::Unheard if self.is_witnessed => "running",
             State::Unheard => "not heard",
             State::Old => "old news",
             State::Late => "late",
             State::BetweenWindows => "no window",
-            State::Up if self.by_radio && self.age > Some(PRESENT) => "was up",
+            State::Away => "away",
+            State::Up if self.age > Some(PRESENT) => "was up",
             State::Up => "up",
         }
+    }
+
+    /// What its report says that is no trouble.
+    pub fn remarks(&self) -> Vec<String> {
+        let [all, emergencies] = self.record.unwrap_or_default().notes.riding;
+        let told = |it: Rounded, noun| {
+            format!("{}{}", if it.is_exact() { "" } else { "about " }, words::counted(it.count(), noun))
+        };
+        let riding = || match emergencies.count() {
+            0 => format!("it is carrying {}", told(all, "bundle")),
+            _ => format!("it is carrying {}, {} for emergencies", told(all, "bundle"), emergencies.count()),
+        };
+        let update = Some(self.update()).filter(|it| !it.is_trouble() && it.stage != Stage::Running);
+        (all.count() > 0).then(riding).into_iter().chain(update.and_then(Update::words)).collect()
+    }
+
+    pub fn update(&self) -> Update {
+        self.record.unwrap_or_default().notes.update
     }
 
     pub fn age_words(&self) -> String {
@@ -167,11 +196,17 @@ fn worries(record: &Record, has_latest_plan: bool) -> Vec<&'static str> {
                 Trouble::Plan => "its plan's file is at fault",
                 Trouble::OtherVersion => "a neighbour has another release",
                 Trouble::SharedKey => "two machines share a key, which its status names",
+                Trouble::Silence => {
+                    "it hears nobody on a channel, so its neighbours there are down or its receiver is"
+                }
                 Trouble::Other => "see its status",
             }
         });
     let seen = [
-        (record.battery.is_some_and(|battery| battery.percent < LOW_BATTERY_PERCENT), "its battery is low"),
+        (
+            record.battery.is_some_and(|it| it.percent < LOW_BATTERY_PERCENT || it.is_short()),
+            "its battery is low",
+        ),
         (record.disk_percent >= FULL_PERCENT, "its disk is nearly full"),
         (record.duty_percent >= FULL_PERCENT, "its duty is nearly spent"),
         (!has_latest_plan, "it lacks the latest plan"),

@@ -116,8 +116,9 @@ fn a_node_whose_first_report_has_yet_to_come_is_not_called_cut_off() {
     let [mut hall, farm] = [0, 2].map(|from| answer(&plan, from, [(0, 0); 5]));
     hall.heard.retain(|heard| heard.node != NodeId(BARN));
     let survey = Survey::of(&plan, &[], &[hall, farm]);
-    assert_eq!(states(&survey)[BARN as usize], "not heard");
-    assert!(survey.to_string().contains("it is running, as farm knows"));
+    assert_eq!(states(&survey)[BARN as usize], "running");
+    let said = survey.to_string();
+    assert!(said.contains("it is running, as farm knows") && !said.contains("not heard"), "{said}");
 }
 
 #[test]
@@ -309,4 +310,30 @@ fn a_radio_border_says_when_it_was_last_heard() {
         let said = Survey::of(plan, &[], &[hall]).to_string();
         assert!(said.contains(line) && said.contains("1 border not heard lately") == is_silent, "{said}");
     }
+}
+
+#[test]
+fn the_watch_says_what_a_truck_carries_and_calls_that_no_trouble() {
+    let plan = plan();
+    let mut hall = answer(&plan, 0, [(0, 0); 5]);
+    let mut record = Record { plan: plan.serial as u32, ..Record::default() };
+    record.notes.riding = [12, 1].map(harbor_health::Rounded::of);
+    hall.heard[2].record = record.encode().into();
+    let survey = Survey::of(&plan, &[], &[hall]);
+    for shown in [survey.to_string(), crate::page::draw(&survey, false)] {
+        assert!(shown.contains("it is carrying 12 bundles, 1 for emergencies"), "{shown}");
+    }
+    assert!(survey.is_well());
+}
+
+#[test]
+fn a_vehicle_between_its_stops_is_away_for_a_day_and_has_no_link_down() {
+    let region = Region { vehicles: vec![NodeId(2)], ..plan().region };
+    let plan = Plan::with_seeded_keys(region, 1).0;
+    let survey = |minutes| {
+        let hall = answer(&plan, 0, [(0, 0), (0, 0b10), (minutes, 0), (0, 0), (0, 0)]);
+        let survey = Survey::of(&plan, &[], &[hall]);
+        (survey.is_well(), survey.count(State::Away), survey.cut_links.len())
+    };
+    assert_eq!([0, 120, 2000].map(survey), [(true, 0, 0), (true, 1, 0), (false, 0, 0)]);
 }

@@ -64,12 +64,13 @@ impl<'a> Wiring<'a> {
         near.record.is_some_and(|record| record.uptime.is_zero()) && !was_up
     }
 
-    /// Each link is as the better of its ends' reports has it. One to a revoked node is down for good.
+    /// Each link is as the better of its ends' reports has it. One to a revoked node is down for good, and a vehicle's mostly.
     pub fn cut_links(&self, nodes: &[Sighting]) -> BTreeSet<LinkId> {
         let (region, mut best) = (&self.plan.region, BTreeMap::new());
         for sighting in nodes.iter().filter(|it| !region.node(it.node).revoked) {
             for (id, peer, is_down) in self.words(sighting) {
-                let Some(is_down) = is_down.filter(|_| !region.node(peer).revoked) else { continue };
+                let is_due = !region.node(peer).revoked && region.is_steady(&region.links[id.index()]);
+                let Some(is_down) = is_down.filter(|_| is_due) else { continue };
                 let word = (!sighting.is_current(), sighting.age, is_down);
                 let best = best.entry(id).or_insert(word);
                 *best = word.min(*best);

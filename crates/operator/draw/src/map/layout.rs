@@ -1,6 +1,6 @@
 //! Where things go on the map: nodes, and the names that fit.
 
-use harbor_region::{NodeId, NodeKind, Region};
+use harbor_region::{Node, NodeId, NodeKind, Position, Region};
 
 pub type Point = (f64, f64);
 
@@ -29,6 +29,8 @@ pub struct Name {
 pub struct Layout {
     pub height: f64,
     pub units_per_km: f64,
+    /// On the plan's grid.
+    pub middle_km: Point,
     /// A gateway's radius. Marks shrink as the map gets crowded.
     pub mark: f64,
     places: Vec<Point>,
@@ -37,17 +39,33 @@ pub struct Layout {
 impl Layout {
     /// North is up, and both axes have one scale.
     pub fn of(region: &Region) -> Self {
-        let (middle_x, width_km) = extent(region.nodes.iter().map(|node| node.x_km));
-        let (middle_y, height_km) = extent(region.nodes.iter().map(|node| node.y_km));
+        let is_local = |node: &&Node| node.x_km.hypot(node.y_km) <= Position::FARTHEST_KM;
+        // A relay in another part of the world would shrink the county to a dot, so it stands at the edge.
+        let local = region
+            .nodes
+            .iter()
+            .filter(|node| node.kind != NodeKind::Relay || region.origin.is_none() || is_local(node));
+        let (middle_x, width_km) = extent(local.clone().map(|node| node.x_km));
+        let (middle_y, height_km) = extent(local.map(|node| node.y_km));
         let tallest = TALLEST.min(SHORTEST + 20.0 * region.nodes.len() as f64);
         let units_per_km = ((WIDTH - 2.0 * MARGIN) / width_km).min((tallest - 2.0 * MARGIN) / height_km);
         let height = (height_km * units_per_km + 2.0 * MARGIN).max(SHORTEST).round();
         let places = region.nodes.iter().map(|node| {
             let (east_km, north_km) = (node.x_km - middle_x, node.y_km - middle_y);
-            (WIDTH / 2.0 + east_km * units_per_km, height / 2.0 - north_km * units_per_km)
+            let within = |place: f64, size: f64| place.clamp(MARGIN / 2.0, size - MARGIN / 2.0);
+            (
+                within(WIDTH / 2.0 + east_km * units_per_km, WIDTH),
+                within(height / 2.0 - north_km * units_per_km, height),
+            )
         });
         let spacing = (WIDTH * height / region.nodes.len().max(1) as f64).sqrt();
-        Self { height, units_per_km, mark: (spacing / 6.5).clamp(1.5, 7.0), places: places.collect() }
+        Self {
+            height,
+            units_per_km,
+            middle_km: (middle_x, middle_y),
+            mark: (spacing / 6.5).clamp(1.5, 7.0),
+            places: places.collect(),
+        }
     }
 
     pub fn place(&self, node: NodeId) -> Point {

@@ -101,6 +101,12 @@ impl<'a> Scene<'a> {
     pub fn draw(&self) -> Markup {
         let layout = Layout::of(self.region);
         let shapes = Shapes::of(self.region, &layout);
+        // For `underlay.js`.
+        let ((east_km, north_km), width_km) = (layout.middle_km, WIDTH / layout.units_per_km);
+        let earth = self
+            .region
+            .origin
+            .map(|it| format!("{} {} {east_km} {north_km} {width_km}", it.latitude, it.longitude));
         html! {
             div.zoomable {
                 div.zoom role="radiogroup" aria-label="Zoom" {
@@ -109,7 +115,7 @@ impl<'a> Scene<'a> {
                     }
                 }
                 div.scroll.viewport tabindex="0" {
-                    svg.map viewBox={ "0 0 " (WIDTH) " " (layout.height) } role="img" aria-label="Map of the region" {
+                    svg.map viewBox={ "0 0 " (WIDTH) " " (layout.height) } data-earth=[earth] role="img" aria-label="Map of the region" {
                         (self.layers(&layout, &shapes))
                     }
                 }
@@ -132,6 +138,8 @@ impl<'a> Scene<'a> {
             [region.links[id.index()].a, region.links[id.index()].b].iter().all(|&end| self.shows(end))
         });
         links.sort_by_key(|id| region.links[id.index()].medium != Medium::Fiber);
+        // A trunk is wider than a link, and would hide one that is cut beside it.
+        let (cut, links): (Vec<_>, Vec<_>) = links.into_iter().partition(|id| self.cut_links.contains(id));
         let channels = |as_area| {
             let wanted = shapes.channels.iter().enumerate();
             wanted.filter(move |(_, shape)| matches!(shape, Shape::Area(_)) == as_area)
@@ -147,6 +155,7 @@ impl<'a> Scene<'a> {
             g stroke-width=(tenth(0.3 * layout.mark)) { @for id in links { (self.link(layout, id)) } }
             g stroke-width=(tenth(0.3 * layout.mark)) {
                 @for (index, shape) in channels(false) { (self.channel(layout, index, shape)) }
+                @for id in cut { (self.link(layout, id)) }
             }
             g stroke-width=(tenth(0.22 * layout.mark)) { @for id in nodes() { (self.node(layout, id)) } }
             @for name in layout.names(region, nodes().collect()) {
@@ -196,9 +205,11 @@ impl<'a> Scene<'a> {
         let link = &self.region.links[id.index()];
         let (medium, is_cut) = (word_for(&Medium::WORDS, link.medium), self.cut_links.contains(&id));
         let is_unseen = [link.a, link.b].iter().any(|end| self.nodes[end.index()].is_unknown);
+        let line = points([link.a, link.b].map(|end| layout.place(end)));
         html! {
+            @if is_cut { polyline.clearing points=(line) {} }
             polyline.link.(medium).cut[is_cut].windowed[link.window.is_some()].unseen[is_unseen && !is_cut]
-                points=(points([link.a, link.b].map(|end| layout.place(end)))) {
+                points=(line) {
                 title { (link.name) ": " (medium) @if is_cut { ", " (self.meanings[1]) } }
             }
         }

@@ -115,7 +115,7 @@ impl<'a> Auditor<'a> {
             among(&|_, site| site.apps.is_some_and(|at| at.ip().is_unspecified()) && site.address.is_none());
         let local = among(&|_, site| site.apps.is_some_and(|at| at.ip().is_loopback()) && is_afar(site));
         self.warn_of(&closed, "with no \"apps\" address, residents can't attach at");
-        self.warn_of(&nameless, "with no \"address\", residents learn a node's host only from \"apps\", so write its IP address there in place of the wildcard, at");
+        self.warn_of(&nameless, "with no \"address\", residents learn a node's host only from \"apps\", so unless it has a Pi's kit, write its IP address there in place of the wildcard, at");
         self.warn_of(&local, "\"apps\" is on loopback, so no resident's device can attach at");
     }
 }

@@ -42,7 +42,7 @@ impl Auditor<'_> {
                 self.found.warnings.push(format!("link {} {complaint}", quoted(&link.name)))
             };
             let km = region.distance_km(link.a, link.b);
-            if link.medium == Medium::Wifi && link.window.is_none() && km > FARTHEST_HOP_KM {
+            if link.medium == Medium::Wifi && region.is_steady(link) && km > FARTHEST_HOP_KM {
                 warn(format!("is Wi-Fi over {km:.0} km; are its ends' places right?"));
             }
             if link.loss >= MOST_LOSS {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_region::input::quoted;
-use harbor_region::{Band, Channel, ChannelId, Dialect, Port, Tuning};
+use harbor_region::{Band, Channel, ChannelId, Dialect, ModemKind, Port, Tuning};
 
 use super::Auditor;
 use super::ground::{FARTHEST_HOP_KM, MOST_LOSS};
@@ -25,6 +25,7 @@ impl Auditor<'_> {
             self.members(channel, &on);
             self.timing(channel, &on);
             self.dialects(id, channel, &on);
+            self.unseen_duty(id, channel, &on);
             let has_modem = |node| region.node(node).site.modems.iter().any(|modem| modem.channel == id);
             modemless
                 .extend(channel.members.iter().filter(|&&node| !has_modem(node) && !region.is_guest(node)));
@@ -120,6 +121,25 @@ impl Auditor<'_> {
             self.found
                 .warnings
                 .push(format!("{on} {}; under other rules, write band = \"other\"", breach.cause));
+        }
+    }
+
+    /// A plain KISS modem may keep frames while the channel is busy and send them all later, so no node can hold it to a duty.
+    fn unseen_duty(&mut self, id: ChannelId, channel: &Channel, on: &str) {
+        let is_plain = |&node: &_| {
+            let mut modems = self.region.node(node).site.modems.iter();
+            channel.radio.modem == Some(ModemKind::Kiss) && !self.region.is_guest(node)
+                || modems.any(|modem| modem.channel == id && matches!(modem.dialect, Dialect::Kiss))
+        };
+        let plain = self.live(channel.members.iter().copied().filter(is_plain));
+        let words = format!(
+            "{on} a plain KISS modem can pass its duty, as it never says when a frame has left. Use \"kiss-ackmode\" or \"direwolf\", or \
+             write band = \"other\" in the [[channel]] to accept that. There is one at"
+        );
+        match channel.radio.band {
+            Some(Band::Eu868 | Band::Eu866) => self.refuse(&plain, &words),
+            None if channel.duty < 1.0 => self.warn_of(&plain, &words),
+            None | Some(Band::Us915 | Band::Other) => {}
         }
     }
 

@@ -4,10 +4,10 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use harbor_region::{Link, NodeId, Plan};
+use harbor_region::{KeyFile, Link, NodeId, Plan};
 
 use super::{Deployment, NewKeys, node_keys, write_private};
-use crate::configure::{PLAN_FILE, configure, keep_own_settings};
+use crate::configure::{KEY_FILE, PLAN_FILE, configure, keep_own_settings};
 
 const CONFIG_FILE: &str = "node.toml";
 const UNIT_FILE: &str = "harbor-node.service";
@@ -59,6 +59,17 @@ impl Deployment {
             write_settings(&folder, former, plan, id)
         })
     }
+}
+
+/// Begins the folder of a node that a deputy adds.
+pub fn install_key(folder: &Path, key: &KeyFile) -> anyhow::Result<()> {
+    write_private(&folder.join(KEY_FILE), key.to_toml())
+}
+
+/// Gives such a folder all else that its node runs from.
+pub fn install_plan(folder: &Path, signed: &[u8], plan: &Plan, id: NodeId) -> anyhow::Result<()> {
+    write_private(&folder.join(PLAN_FILE), signed)?;
+    write_settings(folder, &[], plan, id)
 }
 
 fn write_settings(folder: &Path, former: &[Link], plan: &Plan, id: NodeId) -> anyhow::Result<()> {

@@ -66,7 +66,20 @@ pub(super) fn strangers(plan: &Plan, own: Option<&Plan>, roll: Option<&Roll>) ->
         |key| plan.alerter_left_s(key).is_some() && own.is_none_or(|own| own.alerter_left_s(key).is_none());
     let former = plan.alert_signers().filter(|it| is_doubtful(&it.key));
     let former = former.map(|it| Holder { role: Role::Alerter, name: &it.name, key: &it.key });
-    plan.trusted().chain(former).filter(|holder| !is_known(holder)).map(|holder| holder.to_string()).collect()
+    let deputies =
+        plan.region.deputies.iter().filter(|it| own.is_none_or(|own| !own.region.deputies.contains(it)));
+    let holders =
+        plan.trusted().chain(former).filter(|holder| !is_known(holder)).map(|holder| holder.to_string());
+    let is_new = |it: &&_| own.is_none_or(|own| !own.region.notice_posters.contains(it));
+    let posters = plan.region.notice_posters.iter().filter(is_new);
+    let posters = posters.map(|it| format!("the notice poster {}", quoted(&it.name)));
+    let offices = plan
+        .region
+        .post_offices
+        .iter()
+        .filter(|it| own.is_none_or(|own| !own.region.post_offices.contains(it)));
+    let posters = posters.chain(offices.map(|it| format!("the post office {}", quoted(&it.name))));
+    holders.chain(deputies.map(|it| format!("the deputy {}", quoted(&it.name)))).chain(posters).collect()
 }
 
 struct Draft {
@@ -83,6 +96,9 @@ impl Draft {
     }
 
     fn retain(&mut self, roll: Option<&Roll>) {
+        self.region.deputies.clear();
+        self.region.notice_posters.clear();
+        self.region.post_offices.clear();
         self.region.desks.retain(|desk| roll.is_some_and(|roll| roll.desks.contains(&desk.key)));
         self.region.alerters.retain(|alerter| roll.is_some_and(|roll| roll.alerters.contains(&alerter.key)));
         // `harbor region treaty` brings back those that are real.

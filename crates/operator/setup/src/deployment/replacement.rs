@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use harbor_region::{OperatorKey, Plan, PlanError, Roll, SpareFile, Succession};
+use harbor_region::{OperatorKey, Plan, PlanError, Role, Roll, SpareFile, Succession};
 
 use super::overruling::{Overruled, overrule, strangers};
 use super::{
@@ -15,6 +15,9 @@ use super::{
 const NEXT_OPERATOR_FILE: &str = "operator.key.next";
 /// The public key of a spare that is being named, by which a second run knows the file that the first has left.
 const NEXT_SPARE_FILE: &str = "spare.next";
+
+/// The spare's public key, and then those of the desks and alerters that its file lists.
+const SPARE_ROLL_FILE: &str = "spare.roll";
 
 #[derive(Clone, Debug, Default)]
 pub struct Replacement {
@@ -62,10 +65,32 @@ impl Deployment {
             )?;
             write_private(&note, spare.id().0)?;
             write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
+            let listed = [spare.id().0].into_iter().chain(roll.desks).chain(roll.alerters);
+            write_private(&self.folder.join(SPARE_ROLL_FILE), Vec::from_iter(listed.flatten()))?;
         }
         let serial = self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })?;
         harbor_lasting::remove(&note)?;
         Ok(serial)
+    }
+
+    /// The desks and alerters that the spare key can't vouch for, if it was made in this folder.
+    pub fn unknown_to_spare(&self) -> Vec<String> {
+        let file = std::fs::read(self.folder.join(SPARE_ROLL_FILE)).unwrap_or_default();
+        let (Some(plan), ([spare, listed @ ..], _)) = (&self.latest, file.as_chunks::<32>()) else {
+            return Vec::new();
+        };
+        let is_current = plan.succession.spare().is_some_and(|it| it.0 == *spare);
+        let holders =
+            plan.trusted().filter(|it| is_current && [Role::Desk, Role::Alerter].contains(&it.role));
+        holders.filter(|it| !listed.contains(it.key)).map(|it| it.to_string()).collect()
+    }
+
+    /// Signs the latest plan again, with the word for a switch. Returns its file.
+    pub fn sign_switch(&mut self, word: &[u8], least_serial: u64) -> anyhow::Result<Vec<u8>> {
+        let mut plan = latest_plan(&self.folder)?.context(UNSIGNED)?;
+        plan.region.releases.switch = word.into();
+        self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })?;
+        Ok(std::fs::read(self.folder.join(crate::configure::PLAN_FILE))?)
     }
 
     /// `None` if nothing here tells the operator's keys from those that a thief may have put into a copied plan.
@@ -144,8 +169,12 @@ impl Deployment {
     fn sign_again(&mut self, plan: Plan, options: SignOptions) -> anyhow::Result<u64> {
         let region = plan.region.clone();
         let (own_file, last) = (self.folder.join(OWN_FILE), signed_file(&self.folder, &plan));
-        let is_copied =
-            last.as_ref().is_none_or(|(_, last)| Roll::of(last) != Roll::of(&plan) || last.region != region);
+        let is_copied = last.as_ref().is_none_or(|(_, last)| {
+            // The word for a switch proves itself.
+            let mut own = last.region.clone();
+            own.releases.switch.clone_from(&region.releases.switch);
+            Roll::of(last) != Roll::of(&plan) || own != region
+        });
         if is_copied && !options.overrule && !own_file.exists() {
             write_private(&own_file, last.map(|(signed, _)| signed).unwrap_or_default())?;
         }

@@ -33,7 +33,7 @@ pub enum Column {
 impl Column {
     fn is_numeric(self) -> bool {
         use Column::*;
-        matches!(self, Angle(_) | Position | Residents | Height | Elevation | Range)
+        matches!(self, Angle(_) | Position | Residents | Height | Range)
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use encoding_rs::Encoding;
-use harbor_region::input::{self, Csv};
+use harbor_region::input::{self, Csv, quoted};
 use harbor_region::{FileError, LARGEST_REGION_MIB, Medium, Position};
 
 use super::columns::Header;
@@ -84,8 +84,13 @@ impl Sheet {
 
     fn of_csv(text: &str) -> Result<Self, FileError> {
         let (header, mut csv) = Csv::below_header(text, Header::of).ok_or_else(no_header)?;
-        let mut rows = Vec::new();
+        let above = (1..csv.line()).map(Origin::Row).zip(text.lines());
+        let (notes, mut rows) = (Vec::from_iter(above.filter_map(lost_above_header)), Vec::new());
         while let Some((line, cells)) = csv.next_row()? {
+            let cells = Vec::from_iter(cells.into_iter().map(String::from));
+            if csv.follow_repeated(header.headings()) {
+                continue;
+            }
             if cells.iter().skip(header.headings().len()).any(|cell| !cell.is_empty()) {
                 let cause =
                     "this row has more cells than the header; a cell with the separator in it needs quotes";
@@ -94,10 +99,20 @@ impl Sheet {
             if rows.len() == MOST_ROWS {
                 return Err(too_long().on_line(line));
             }
-            rows.push((Origin::Row(line), cells.into_iter().map(String::from).collect()));
+            rows.push((Origin::Row(line), cells));
         }
-        Ok(Self::new(header, rows))
+        Ok(Self { notes, ..Self::new(header, rows) })
     }
+}
+
+/// What stands above the header is taken for a title. A row there with two numbers that could be coordinates gets a note.
+pub fn lost_above_header((origin, row): (Origin, &str)) -> Option<String> {
+    let is_fraction = |it: &&[u8]| {
+        it[0].is_ascii_digit() && b".,".contains(&it[1]) && it[2..].iter().all(u8::is_ascii_digit)
+    };
+    let angles = row.as_bytes().windows(4).filter(is_fraction).count() + row.matches('°').count();
+    let note = || format!("skipped {}, which is above the header", quoted(row.trim()));
+    (angles >= 2).then(|| origin.error(note()).to_string())
 }
 
 pub fn no_header() -> FileError {

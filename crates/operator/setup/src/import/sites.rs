@@ -8,10 +8,6 @@ use super::columns::{Column, Header};
 use super::remarks::{self, Signs};
 use super::sheet::{MOST_SITES, Origin, Sheet};
 
-/// What a site's antenna is taken to add to its ground.
-const USUAL_MAST_M: f64 = 10.0;
-const HIGH_GROUND_M: f64 = 500.0;
-
 pub struct Site<'a> {
     pub origin: Origin,
     pub row: &'a [String],
@@ -20,7 +16,6 @@ pub struct Site<'a> {
     pub kind: NodeKind,
     pub residents: Option<u32>,
     pub premises: Premises,
-    elevation_m: Option<f64>,
     pub host: &'a str,
     pub channels: Vec<&'a str>,
 }
@@ -60,8 +55,11 @@ pub fn sites<'a>(
         }
     }
     refuse_all(faults)?;
-    let first = sites.first().ok_or_else(|| FileError::new("there are no sites below the header"))?;
-    refuse_all(sites.iter().filter_map(|site| {
+    // A relay that is dialled by its address may be a server anywhere.
+    let is_local = |site: &&Site| site.kind != NodeKind::Relay || site.host.is_empty();
+    let first = sites.iter().find(is_local).or(sites.first());
+    let first = first.ok_or_else(|| FileError::new("there are no sites below the header"))?;
+    refuse_all(sites.iter().filter(is_local).filter_map(|site| {
         Some((site.origin, &*site.name, site.position.check_near(first.position, &first.name).err()?))
     }))?;
     let is_other = |site: &&Site| {
@@ -72,7 +70,10 @@ pub fn sites<'a>(
         let kind = quoted(header.cell(site.row, Column::Kind));
         format!("a site whose kind is not gateway, radio or relay, such as {kind}, is taken for a gateway")
     }));
-    notes.extend(raise_high_ground(&mut sites));
+    notes.extend(header.has(Column::Elevation).then(|| {
+        let heading = quoted(header.heading(Column::Elevation));
+        format!("{heading} is not used, as it doesn't tell a hilltop from a high valley; give each hilltop its \"range\"")
+    }));
     Ok(sites)
 }
 
@@ -84,35 +85,6 @@ pub fn refuse_all<'a>(faults: impl IntoIterator<Item = (Origin, &'a str, String)
     });
     let join = |all: FileError, next| FileError { cause: all.cause + &format!("\n{next}"), ..all };
     errors.reduce(join).map_or(Ok(()), Err)
-}
-
-/// Only a site's rise over the others gives it range, so the middle one of those that are known counts as level ground.
-fn raise_high_ground(sites: &mut [Site]) -> Option<String> {
-    let mut elevations_m = Vec::from_iter(sites.iter().filter_map(|site| site.elevation_m));
-    // A receiver with no fix writes 0. On high ground, no real site is that far below all the others.
-    if elevations_m.iter().all(|&metres| metres == 0.0 || metres > HIGH_GROUND_M) {
-        elevations_m.retain(|&metres| metres != 0.0);
-    }
-    let unknown = sites.len() - elevations_m.len();
-    elevations_m.sort_by(f64::total_cmp);
-    let level_m = elevations_m[elevations_m.len().checked_sub(1)? / 2];
-    let mut raised = 0;
-    for site in sites {
-        if let Some(rise_m) =
-            site.elevation_m.map(|own| own - level_m).filter(|&rise_m| rise_m > USUAL_MAST_M)
-        {
-            let height_m = (site.premises.height_m.unwrap_or(USUAL_MAST_M) + rise_m).round();
-            site.premises.height_m = Some(height_m.min(*Premises::HEIGHTS_M.end()));
-            raised += 1;
-        }
-    }
-    let unknown = (unknown > 0).then(|| {
-        format!("{unknown} of the sites have no elevation, so they are taken to be level with the others' median of {level_m:.0} m")
-    });
-    let raised = (raised > 0).then(|| {
-        format!("{raised} of the sites stand above the median elevation of {level_m:.0} m, and that is added to their heights")
-    });
-    raised.into_iter().chain(unknown).reduce(|raised, unknown| format!("{raised}; {unknown}"))
 }
 
 /// A whole county can lose its minus signs, and only the band then shows it.
@@ -177,7 +149,6 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
         range_km: length(Column::Range, "km", Premises::RANGES_KM)?,
         revocation: None,
     };
-    let elevation_m = length(Column::Elevation, "m", -500.0..=*Premises::HEIGHTS_M.end())?;
     if kind == NodeKind::Relay && (premises.is_dispatch || residents.is_some_and(|count| count > 0)) {
         return Err("a relay only forwards, so it has no residents and no desk".into());
     }
@@ -185,7 +156,7 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
     let name = Vec::from_iter(cell(Column::Name).split_whitespace()).join(" ");
     let host = Some(cell(Column::Address)).filter(|host| !items(host).is_empty()).unwrap_or_default();
     let channels = items(cell(Column::Channels));
-    let site = Site { origin, row, name, position, kind, residents, premises, elevation_m, host, channels };
+    let site = Site { origin, row, name, position, kind, residents, premises, host, channels };
     if !host.is_empty() {
         let alone =
             Region { name: "site".into(), nodes: vec![super::wiring::node(&site)], ..Region::default() };

@@ -10,7 +10,7 @@ use harbor_region::FileError;
 use harbor_region::input::{HEADER_WITHIN_ROWS, quoted};
 
 use super::columns::{Column, Header};
-use super::sheet::{MOST_COLUMNS, MOST_ROWS, Origin, Sheet, no_header, too_long};
+use super::sheet::{MOST_COLUMNS, MOST_ROWS, Origin, Sheet, lost_above_header, no_header, too_long};
 
 /// The rows that are not empty, by their places from zero.
 type Rows = BTreeMap<usize, Vec<String>>;
@@ -28,11 +28,16 @@ pub fn sheet(path: &Path) -> Result<Sheet, FileError> {
         let is_whole = rows.len() <= MOST_ROWS;
         let mut rows = rows.into_iter().map(|(row, cells)| (Origin::Row(row + 1), cells));
         let mut top = rows.by_ref().take(HEADER_WITHIN_ROWS);
-        let header = top.find_map(|(_, cells)| Header::of(&Vec::from_iter(cells.iter().map(String::as_str))));
+        let mut notes = Vec::new();
+        let header = top.find_map(|(origin, cells)| {
+            let header = Header::of(&Vec::from_iter(cells.iter().map(String::as_str)));
+            notes.extend(lost_above_header((origin, &cells.join(" "))).filter(|_| header.is_none()));
+            header
+        });
         match (header, &mut found) {
             (Some(_), None) if !is_whole => return Err(too_long()),
             (Some(header), None) => {
-                let mut sheet = Sheet::new(header, rows.collect());
+                let mut sheet = Sheet { notes, ..Sheet::new(header, rows.collect()) };
                 check_formulas(&mut sheet)?;
                 merges(&mut workbook, &name)?.iter().for_each(|merge| fill_down(&mut sheet, merge));
                 found = Some(sheet);

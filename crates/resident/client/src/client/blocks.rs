@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use harbor_bundle::{Instant, Lifetime};
+use harbor_bundle::{Counting, Instant, Lifetime};
 
 use super::Client;
 use super::receive::{Incoming, Stop};
@@ -14,7 +14,7 @@ use crate::clock::LEAST_LEAP;
 use crate::log::Entry;
 use crate::state::{Block, Blocked, Conversation, Table};
 use crate::wire::Written;
-use crate::{Body, Discard, Error, Event, Now, Storage, Trust};
+use crate::{Body, Discard, Error, Event, FamilyEvent, InGroup, Now, Storage, Trust};
 
 /// Of one contact. Past this the oldest is forgotten, and is kept if it comes again after the block.
 const MOST_REMEMBERED: usize = 4096;
@@ -78,6 +78,9 @@ impl<S: Storage> Client<S> {
             let latest = &all[all.len().saturating_sub(MOST_REMEMBERED)..];
             self.records.put(Table::Blocked, conversation.handle.into(), &latest);
             self.groups.overhear(from, body);
+            if !matches!(body.in_group(), Some(InGroup::Upkeep(_))) {
+                self.events.push(Event::Family(FamilyEvent::Discarded { from, is_tiding: body.is_tiding() }));
+            }
         }
         Err(Discard::Blocked.into())
     }
@@ -103,8 +106,7 @@ impl<S: Storage> Client<S> {
             let unix = self.true_time(now).or(block.had_true_time.then_some(present.wall));
             let dated = [unix, Some(self.gateways_wall(now))].map(|unix| date.age(unix, delivery.age));
             // By radio a date is only a slot, and an age that misses an outage can't say where in that it falls.
-            let is_age_short =
-                matches!(date, Written::Slot(..)) && self.may_predate_gateway(now, delivery.age);
+            let is_age_short = matches!(date, Written::Slot(..)) && delivery.counting == Counting::Broken;
             let slot = unix.filter(|_| is_age_short).and_then(|unix| Some(dated[0]..=date.most_age(unix)?));
             let ages = dated.into_iter().chain([delivery.age]).map(|age| age..=age);
             ages.chain(slot).any(|ages| block.covers(present, ages))

@@ -9,15 +9,16 @@ use harbor_bundle::{BundleId, Class, Instant};
 use super::Client;
 use crate::state::{Conversation, Outgoing, Sealed, Sealing, Table};
 use crate::wire::Cancelled;
-use crate::{Body, Error, Event, MessageId, Role, Storage};
+use crate::{Body, Error, Event, MessageId, Repeat, Storage};
 
 impl Body {
     /// A call for supplies is replaced only on its sender's word, and the word that ends one only by the same,
-    /// and other words only by words.
+    /// and other words only by words. A repeat is no news, and replaces nothing.
     fn replaces(&self, earlier: &Self) -> bool {
-        self.check_in().zip(earlier.check_in()).is_some_and(|(new, old)| {
-            let has_news = self.has_words() && self.role() != Role::Repeat;
-            let says_as_much = new.replaces_need >= old.replaces_need && has_news >= earlier.has_words();
+        let new = self.check_in().filter(|_| self.find::<Repeat>().is_none());
+        new.zip(earlier.check_in()).is_some_and(|(new, old)| {
+            let says_as_much =
+                new.replaces_need >= old.replaces_need && self.has_words() >= earlier.has_words();
             if old.needs_supplies { new.replaces_need } else { says_as_much }
         })
     }

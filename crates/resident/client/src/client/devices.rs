@@ -4,11 +4,12 @@
 //! At one node, the node says which came first. Otherwise a device learns of another by a note of whereabouts that it
 //! didn't sign. A device that takes over signs its notes in a new era, so a clock decides only between two restores of one backup.
 
-use harbor_bundle::{Instant, Whereabouts};
+use harbor_bundle::{Instant, Pass, SealedStamp, Whereabouts};
 use harbor_region::NodeId;
 
 use super::Client;
 use crate::clock::TOLERANCE;
+use crate::state::Table;
 use crate::{Error, Event, Storage};
 
 const ERA_MS: u64 = Whereabouts::ERA_MS;
@@ -135,6 +136,15 @@ impl<S: Storage> Client<S> {
         }
         let is_likely = Whereabouts::era_of(stamp_ms) <= Whereabouts::era_of(own_ms) + MOST_ERAS_BY_WORD;
         if is_likely && stamp_ms != own_ms { self.meet_rival(now, at, stamp_ms, false) } else { Ok(()) }
+    }
+
+    /// Our keeper has a note from a later era. Its word counts for no more than a node's would at home.
+    pub(super) fn handle_sealed_stamp(&mut self, now: Instant, sealed: SealedStamp) -> Result<(), Error> {
+        let pass = self.records.find::<Pass>(Table::Pass, 0)?;
+        match pass.and_then(|pass| pass.open_stamp(self.own_stamp_ms(), sealed)) {
+            Some(stamp_ms) => self.handle_word_of_note(now, self.card().home, stamp_ms),
+            None => Ok(()),
+        }
     }
 
     /// Another copy of the app may have signed a note with this stamp. `is_signed` if one has, on another machine.

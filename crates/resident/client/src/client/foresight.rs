@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use harbor_bundle::app::{Foresight, ReceiptPrint, ToNode};
-use harbor_bundle::{Class, Kind};
+use harbor_bundle::{BundleId, Class, Kind};
 
 use super::Client;
 use super::receipts::Receipt;
@@ -17,13 +17,39 @@ use crate::{Error, Stats, Storage};
 const LIKELY_HANDLES: u32 = 32;
 /// The gaps after which a receipt is foreseen.
 const MOST_GAPS: usize = 3;
+/// The conversations whose last foresight is remembered.
+const MOST_TOLD: usize = 8;
+
+/// What the node has been told of one conversation on this attachment. It keeps that if more messages only follow.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Told {
+    handle: u32,
+    /// The first and the last of the messages, and their count.
+    messages: ([BundleId; 2], usize),
+    /// Which news their receipts may have.
+    news: [bool; 2],
+}
+
+impl Told {
+    fn of(conversation: &Conversation, messages: &[BundleId]) -> Option<Self> {
+        let news = [conversation.seen_at.is_some(), conversation.their_handle.is_none()];
+        let messages = ([*messages.first()?, *messages.last()?], messages.len());
+        Some(Self { handle: conversation.handle, messages, news })
+    }
+}
 
 impl<S: Storage> Client<S> {
     pub(super) fn foresee_receipts(&mut self) -> Result<(), Error> {
         for handle in std::mem::take(&mut self.outbox.unforeseen) {
             if self.link.is_attached() {
                 let loan = self.book.lend(&self.records, handle)?;
-                let foresight = self.foresight(&loan.conversation);
+                let last = self.link.repeats.told.extract_if(.., |it| it.handle == handle).next();
+                let foresight = self.foresight(&loan.conversation, last);
+                if let Ok(Some(Foresight { messages, .. })) = &foresight {
+                    let told = &mut self.link.repeats.told;
+                    told.extend(Told::of(&loan.conversation, messages));
+                    told.drain(..told.len().saturating_sub(MOST_TOLD));
+                }
                 self.book.take_back(loan, false);
                 foresight?.into_iter().for_each(|it| self.tell_node(ToNode::Foresee(it)));
             }
@@ -31,7 +57,7 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    fn foresight(&self, conversation: &Conversation) -> Result<Option<Foresight>, Error> {
+    fn foresight(&self, conversation: &Conversation, told: Option<Told>) -> Result<Option<Foresight>, Error> {
         let (handle, count) = (conversation.handle, conversation.sending.count);
         let latest = self.outbox.all_of(handle).rev().take(Foresight::MOST_MESSAGES);
         let mut unsettled = Vec::from_iter(latest.map(|(_, message, sealed)| (message, sealed)));
@@ -39,14 +65,23 @@ impl<S: Storage> Client<S> {
         if unsettled.is_empty() {
             return Ok(None);
         }
+        let messages = Vec::from_iter(unsettled.iter().map(|(_, sealed)| sealed.bundle));
+        // Sealing the receipts is most of what a text costs an app, so those that the node has are left out.
+        let told_up_to = told
+            .filter(|told| {
+                messages.get(..told.messages.1).and_then(|it| Told::of(conversation, it)) == Some(*told)
+            })
+            .map_or(0, |told| unsettled[told.messages.1 - 1].1.number);
         let with_digests = |numbers: BTreeSet<u32>| -> Result<Vec<_>, Error> {
             let digest = |number| Ok(self.records.digest_up_to(handle, number)?.map(|it| (number, it)));
             numbers.into_iter().filter_map(|number| digest(number).transpose()).collect()
         };
         // A run ends with a message that is unsettled, or with the settled ones that follow it.
         let ends = unsettled.iter().flat_map(|(_, sealed)| [sealed.number - 1, sealed.number]).skip(1);
-        let (gaps, ends) =
-            (with_digests(likely_gaps(&unsettled))?, with_digests(ends.chain([count]).collect())?);
+        let (gaps, ends) = (
+            with_digests(likely_gaps(&unsettled))?,
+            with_digests(ends.chain([count]).filter(|&end| end > told_up_to).collect())?,
+        );
         let place_after = |number| unsettled.partition_point(|(_, sealed)| sealed.number <= number);
         let (to, key, mut receipts) = (self.card().mailbox(), conversation.their_lasting_key(), Vec::new());
         let news = Vec::from_iter(
@@ -73,7 +108,6 @@ impl<S: Storage> Client<S> {
                 }
             }
         }
-        let messages = unsettled.iter().map(|(_, sealed)| sealed.bundle).collect();
         Ok(Some(Foresight { to: conversation.contact.card.mailbox(), messages, receipts }))
     }
 }

@@ -15,14 +15,14 @@ use super::{Client, next_stamp_ms};
 use crate::seal::{Binding, Branch, Key, Leaf, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sealed, Sealing};
 use crate::wire::{Answer, Check, Form, Handshake, Header, MOST_RUNS, Offer, Oldest};
-use crate::{Discard, Error, Purpose, Storage, Trust};
+use crate::{Discard, Doubt, Error, Event, FamilyEvent, Purpose, Storage, Trust};
 
 /// A clock may read any year, and must leave room for the stamps after it.
 const LATEST_STAMP_MS: u64 = 1 << 47;
 
 /// It gives away nothing of the leaf's keys.
 fn check_of(ratchet: u64, leaf: &Leaf) -> Option<Print> {
-    Some(Check::implied(Some((ratchet, &leaf.key(Some(Branch(0)))?)), b"harbor ratchet in use").print)
+    Some(Check::implied(Some((ratchet, &leaf.key(Some(Branch::bough(0)))?)), b"harbor ratchet in use").print)
 }
 
 impl<S: Storage> Client<S> {
@@ -72,6 +72,9 @@ impl<S: Storage> Client<S> {
             }),
             restore: sending.restore,
         };
+        if let Some(doubt) = offer.restore.map(Doubt::of_restore) {
+            self.events.push(Event::Family(FamilyEvent::Told { to: conversation.contact.card.key, doubt }));
+        }
         let to = conversation.their_handle.filter(|_| !may_be_forgotten && !conversation.wears_alias());
         let bundle = self.post_handshake(kind, conversation, to, &Handshake::Offer(offer));
         conversation.sending.offer =
@@ -123,6 +126,10 @@ impl<S: Storage> Client<S> {
                 // Once for each restore, or two restored apps would void each other's offers for ever.
                 let is_restored =
                     offer.restore.is_some_and(|it| conversation.inbox.restore.replace(it) != Some(it));
+                if let Some(doubt) = offer.restore.filter(|_| is_restored).map(Doubt::of_restore) {
+                    let from = conversation.contact.card.key;
+                    self.events.push(Event::Family(FamilyEvent::Heard { from, doubt }));
+                }
                 if Self::learn_handle(conversation, their_handle) || is_restored {
                     self.make_up_for_their_restore(now, conversation)?;
                 }
@@ -293,8 +300,16 @@ pub fn acquaint<S: Storage>(a: &mut Client<S>, b: &mut Client<S>, now: Instant) 
     }
     for side in [0, 1, 0] {
         for (_, envelope, _) in std::mem::take(&mut pair[side].link.unsaved) {
-            let (client, delivery) =
-                (&mut *pair[1 - side], Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false });
+            let (client, delivery) = (
+                &mut *pair[1 - side],
+                Delivery {
+                    number: 0,
+                    envelope,
+                    age: Duration::ZERO,
+                    counting: harbor_bundle::Counting::Broken,
+                    urgent: false,
+                },
+            );
             client.identity.rehearsal = rehearsal.take();
             let received = client.handle_delivery(now, &delivery);
             rehearsal = client.identity.rehearsal.take();
@@ -314,7 +329,7 @@ mod tests {
     use harbor_region::NodeId;
 
     use super::*;
-    use crate::{Event, Identity, MemoryStorage};
+    use crate::{Identity, MemoryStorage};
 
     /// Whether Ana's next handshake tells her to seal again, if Ben's ratchet has her id and perhaps another root.
     fn finds_restore(has_other_root: bool) -> Result<bool, Error> {
@@ -336,7 +351,13 @@ mod tests {
         })?;
         for side in [0, 1] {
             for (_, envelope, _) in std::mem::take(&mut apps[side].link.unsaved) {
-                let delivery = Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false };
+                let delivery = Delivery {
+                    number: 0,
+                    envelope,
+                    age: Duration::ZERO,
+                    counting: harbor_bundle::Counting::Broken,
+                    urgent: false,
+                };
                 apps[1 - side].handle_delivery(now, &delivery)?;
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Obstacle, Outlook, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Obstacle, Outlook, StandingLeave, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
@@ -31,6 +31,9 @@ pub struct Link {
     pub postponed: BTreeMap<BundleId, Obstacle>,
     /// The node's latest word on any home.
     pub outlook: Option<(NodeId, Outlook)>,
+    pub leave: Option<StandingLeave>,
+    /// The serial of the latest text under it.
+    pub unasked: Option<u64>,
     /// The calls that have gone to every dispatcher on this attachment.
     pub copied_calls: BTreeSet<BundleId>,
     pub rivalry: Rivalry,
@@ -53,6 +56,11 @@ enum Phase {
 impl Link {
     pub fn is_attached(&self) -> bool {
         matches!(self.phase, Phase::Attached(_))
+    }
+
+    /// Its gateway has told the time, and won't again on this link.
+    pub fn is_open(&self) -> bool {
+        self.phase != Phase::Closed
     }
 
     /// How long the app had been attached by then.
@@ -86,6 +94,7 @@ impl<S: Storage> Client<S> {
             self.starts = Default::default();
         }
         (self.link.phase, self.link.outlook) = (Phase::Closed, None);
+        (self.link.leave, self.link.unasked) = (None, None);
         for bundle in std::mem::take(&mut self.link.postponed).into_keys() {
             self.tell_of_obstacle(bundle, None);
         }
@@ -105,6 +114,9 @@ impl<S: Storage> Client<S> {
                 self.prove(now, challenge);
                 self.show_pass()?
             }
+            (Phase::Proving(_), ToApp::Holding { takes_foresights }) => {
+                self.link.repeats.holding = Some(takes_foresights)
+            }
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,
             // It ends the attachment that a later note had ended already.
             (Phase::Greeting, ToApp::Detached) if self.link.rivalry.is_outbidding() => {}
@@ -116,9 +128,12 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Refused { request, refusal }) => {
                 self.handle_refused(now, request, refusal)?
             }
-            (Phase::Attached(_), ToApp::Saved(bundle)) => {
+            (Phase::Attached(_), ToApp::Saved { id: bundle, machines }) => {
                 self.handle_saved(now, bundle)?;
                 self.note_saved_call(now, bundle)?;
+                let message = self.outbox.sealed_in(&bundle).and_then(|serial| self.outbox.get(serial));
+                let id = message.map(|message| message.id).or_else(|| self.call_carried_by(bundle));
+                self.events.staged.extend(id.map(|id| Event::Counted { id, machines }));
             }
             // An enrolment can wait until the resident is back.
             (Phase::Attached(_), ToApp::Desk { .. }) if self.is_abroad() => {
@@ -131,10 +146,12 @@ impl<S: Storage> Client<S> {
                 self.events.staged.extend(message.map(|message| Event::Demoted { id: message.id }));
             }
             (Phase::Attached(_), ToApp::Postponed { id, cause }) => self.handle_postponed(id, cause),
-            (Phase::Attached(_), ToApp::Lacks(bundle)) => self.link.repeats.handle_lacks(bundle),
+            (Phase::Attached(_), ToApp::Leave(leave)) => self.link.leave = leave,
+            (Phase::Attached(_), ToApp::Lacks(bundle)) => self.handle_lacks(now, bundle)?,
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(now, &sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Pass(pass)) => self.keep_pass(pass)?,
+            (Phase::Attached(_), ToApp::SealedStamp(sealed)) => self.handle_sealed_stamp(now, sealed)?,
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => {
                 self.handle_delivery(now, &delivery)?;
@@ -142,14 +159,7 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Calls(word)) => self.handle_to_desk(now, word)?,
             (Phase::Attached(_), ToApp::Failing) => self.events.push(Event::GatewayFailing),
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
-                if (to_home, outlook) == (self.card().home, Outlook::Fast) {
-                    self.link.rivalry.settle_claim();
-                }
-                if (to_home, outlook) == (self.card().home, Outlook::NoPath) && self.is_abroad() {
-                    self.call_every_dispatcher(now);
-                }
-                self.events.push(Event::Outlook { to_home, outlook });
-                self.link.outlook = Some((to_home, outlook));
+                self.hear_outlook(now, to_home, outlook)
             }
             (Phase::Attached(_), ToApp::Way { to, outlook }) => self.handle_way(now, to, outlook)?,
             (Phase::Attached(_), ToApp::Bulletin(bulletin)) => self.handle_bulletin(now, bulletin),
@@ -165,9 +175,25 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    pub(super) fn hear_outlook(&mut self, now: Instant, to_home: NodeId, outlook: Outlook) {
+        if (to_home, outlook) == (self.card().home, Outlook::Fast) {
+            self.link.rivalry.settle_claim();
+        }
+        if (to_home, outlook) == (self.card().home, Outlook::NoPath) && self.is_abroad() {
+            self.call_every_dispatcher(now);
+        }
+        self.events.push(Event::Outlook { to_home, outlook });
+        self.link.outlook = Some((to_home, outlook));
+    }
+
     /// Asks what the network can do now for mail to this home. Without a node, nothing comes of it.
     pub fn ask_outlook(&mut self, to_home: NodeId) {
         self.tell_node(ToNode::AskOutlook(to_home));
+    }
+
+    /// Whether a call or an emergency text waits for a node to save it.
+    pub fn has_unsaved_emergency(&self) -> bool {
+        self.calls.own.values().any(|call| call.state.is_none()) || self.outbox.has_unaccepted_emergency()
     }
 
     /// The node where the resident last attached, unless that is their home.
@@ -209,10 +235,7 @@ impl<S: Storage> Client<S> {
         let unexpired = self.outbox.unexpired(now);
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();
-        for (serial, message) in unexpired {
-            self.outbox.unforeseen.insert(message.handle);
-            self.repeat(now, serial, &message)?;
-        }
+        self.repeat_all(now, &unexpired)?;
         self.resubmit_controls();
         for (to, _) in self.asking.clone() {
             self.tell_node(ToNode::AskWay(to));
@@ -225,6 +248,7 @@ impl<S: Storage> Client<S> {
 
     /// The node had no room for some envelopes, and has now.
     fn resubmit_unsaved(&mut self, now: Instant) -> Result<(), Error> {
+        self.traces.owe_all();
         for (serial, message) in self.outbox.unexpired(now) {
             if message
                 .sealed
@@ -320,6 +344,7 @@ impl<S: Storage> Client<S> {
             again: false,
             seen_at,
             train: None,
+            reader: None,
         }));
     }
 }

@@ -25,12 +25,14 @@ mod restore;
 mod review;
 mod roster;
 mod roster_blocks;
+mod roster_family;
 mod rumours;
 mod seal;
 mod send;
 mod show;
 mod spare_keys;
 mod time;
+mod trace_pieces;
 mod traces;
 mod trains;
 mod unread;
@@ -138,7 +140,7 @@ impl<S: Storage> Client<S> {
             random: Secret::seeded(&seed, identity.signing.as_bytes()),
             profile: records.profile(identity.card().key)?,
             restore: records.restore()?,
-            traces: traces::Traces::load(&records)?,
+            traces: Default::default(),
             identity,
             clock: None,
             records,
@@ -180,6 +182,7 @@ impl<S: Storage> Client<S> {
         }
         client.load_rumours(&keys)?;
         client.starts.are_first = keys.is_empty();
+        client.load_traces(Table::Traces.rows(&keys))?;
         client.first_serial = Table::Outgoing.rows(&keys).last().map_or(0, |serial| serial + 1);
         client.withdraw_locked_lines(&keys)?;
         Ok(client)
@@ -215,6 +218,7 @@ impl<S: Storage> Client<S> {
             })?;
         }
         self.drive_groups(now)?;
+        self.use_leave(now)?;
         self.ask_about_rumours()?;
         self.repeat_next_file(now)?;
         self.foresee_receipts()?;
@@ -240,7 +244,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        if self.link.can_read_more() {
+        if self.link.can_read_more() || self.unasked_draft().is_some() {
             return Some(Instant::ZERO);
         }
         let expiry = self.outbox.deadline().map(|(at, _)| at);

@@ -5,7 +5,7 @@ use harbor_bundle::Envelope;
 
 use super::Client;
 use super::receive::{Incoming, Stop};
-use crate::seal::{Binding, Key, Leaf, Print};
+use crate::seal::{Binding, Branch, Key, Leaf, Print};
 use crate::state::Conversation;
 use crate::wire::{Form, Header, Mark, Place, Sender, Stamp};
 use crate::{Discard, Error, Storage, Trust};
@@ -27,6 +27,8 @@ pub struct Opened {
     pub plain: Bytes,
     pub expected: Expected,
     pub key: OpenedWith,
+    /// Version 5 sealed it, with the key of a whole bough.
+    pub is_on_bough: bool,
 }
 
 pub enum OpenedWith {
@@ -52,6 +54,13 @@ impl OpenedWith {
 
     pub fn ratcheted(&self) -> Option<(u64, &Key)> {
         if let Self::Ratchet(id, key) = self { Some((*id, key)) } else { None }
+    }
+}
+
+impl Opened {
+    /// Of this envelope, or of a text in this train.
+    pub fn branch_of(&self, header: &Header) -> Option<Branch> {
+        header.branch().and_then(|it| if self.is_on_bough { it.its_bough() } else { Some(it) })
     }
 }
 
@@ -113,7 +122,7 @@ impl<'a> Incoming<'a> {
 impl Reading<'_> {
     fn opened(&self, plain: Vec<u8>, key: OpenedWith) -> Opened {
         let (header, print) = (self.incoming.header, Print::of(self.incoming.sealed));
-        Opened { header, print, plain: plain.into(), expected: self.expected, key }
+        Opened { header, print, plain: plain.into(), expected: self.expected, key, is_on_bough: false }
     }
 }
 
@@ -182,19 +191,27 @@ impl<S: Storage> Client<S> {
             conversation.shed_alias();
             return Ok(Some(reading.opened(plain, OpenedWith::Header)));
         }
-        let try_leaf = |client: &mut Self, (ratchet, leaf): (u64, Leaf)| {
-            let key = leaf.key(incoming.header.branch())?;
+        let branch = incoming.header.branch();
+        let try_leaf = |client: &mut Self, &(ratchet, ref leaf): &(u64, Leaf), branch| {
+            let key = leaf.key(branch)?;
             let plain = client.try_key(&key, incoming, expected)?;
             Some(reading.opened(plain, OpenedWith::Ratchet(ratchet, key)))
         };
         let ratchets = conversation.inbox.ratchets.iter().rev();
-        let mut leaves = ratchets.filter_map(|ratchet| Some((ratchet.id, ratchet.step(number)?.leaf())));
-        if let Some(opened) = leaves.find_map(|leaf| try_leaf(self, leaf)) {
+        let leaves = Vec::from_iter(ratchets.filter_map(|it| Some((it.id, it.step(number)?.leaf()))));
+        if let Some(opened) = leaves.iter().find_map(|leaf| try_leaf(self, leaf, branch)) {
             return Ok(Some(opened));
         }
         if let Some((plain, key)) = self.try_lasting_keys(conversation, incoming, expected) {
             return Ok(Some(reading.opened(plain, OpenedWith::Lasting(key))));
         }
-        Ok(self.spare_leaves(conversation.handle, number)?.into_iter().find_map(|leaf| try_leaf(self, leaf)))
+        let spare = self.spare_leaves(conversation.handle, number)?;
+        if let Some(opened) = spare.iter().find_map(|leaf| try_leaf(self, leaf, branch)) {
+            return Ok(Some(opened));
+        }
+        let may_be_old = self.records.is_from_version_5(conversation.handle)?;
+        let Some(bough) = branch.and_then(Branch::its_bough).filter(|_| may_be_old) else { return Ok(None) };
+        let opened = leaves.iter().chain(&spare).find_map(|leaf| try_leaf(self, leaf, Some(bough)));
+        Ok(opened.map(|it| Opened { is_on_bough: true, ..it }))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lifetime, ResidentKey};
+use harbor_bundle::{Counting, Instant, Lifetime, ResidentKey};
 
 use super::Client;
 use super::receive::Incoming;
@@ -18,6 +18,8 @@ use crate::{Draft, Error, Event, Lateness, OverdueBy, Storage};
 const LONGEST_OUTAGE: Duration = Draft::DEFAULT_LIFETIME;
 /// Whatever a message's lifetime, its sender hears by then that nothing has been confirmed.
 const UNCONFIRMED_AFTER: Duration = Draft::DEFAULT_LIFETIME;
+/// An app that has a gateway in reach has heard its clock by then.
+const DIALLING: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
@@ -27,26 +29,43 @@ enum Subject {
 
 /// When to look at each label again. None is stored, so a clock that changes no label costs no write.
 #[derive(Default)]
-pub struct Looks(BTreeSet<(Instant, Subject)>);
+pub struct Looks {
+    due: BTreeSet<(Instant, Subject)>,
+    /// Until then, a gateway may be about to say how long the app was away.
+    patient_until: Instant,
+}
 
 impl Looks {
     /// For a conversation whose gaps may have changed.
     pub fn at_gaps(&mut self, handle: u32) {
-        self.0.insert((Instant::ZERO, Subject::Gaps { handle }));
+        self.due.insert((Instant::ZERO, Subject::Gaps { handle }));
     }
 
     pub fn at_new_message(&mut self, serial: u64, message: &Outgoing) {
         let at = message.sent + UNCONFIRMED_AFTER;
-        self.0.extend((at < message.expiry).then_some((at, Subject::Message { serial })));
+        self.due.extend((at < message.expiry).then_some((at, Subject::Message { serial })));
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.0.first().map(|&(at, _)| at)
+        self.due.first().map(|&(at, _)| at)
+    }
+
+    fn judge(&self, expiry: &Expiry, now: &Readings) -> Lateness {
+        let is_early = now.is_adrift && now.steady < self.patient_until && expiry.told == Lateness::InTime;
+        match expiry.lateness(now) {
+            Lateness::InTime if expiry.is_untimed(now) && !is_early => Lateness::Untimed,
+            lateness => lateness,
+        }
+    }
+
+    fn next_for(&self, expiry: &Expiry, now: &Readings) -> Option<Instant> {
+        let patience = Some(self.patient_until).filter(|&it| now.steady < it && expiry.is_untimed(now));
+        expiry.next_change(now).into_iter().chain(patience).min()
     }
 
     fn take_due(&mut self, now: Instant) -> Option<Subject> {
         self.deadline().filter(|&at| at <= now)?;
-        self.0.pop_first().map(|(_, subject)| subject)
+        self.due.pop_first().map(|(_, subject)| subject)
     }
 }
 
@@ -79,10 +98,16 @@ impl<S: Storage> Client<S> {
             Written::Disputed(_) => false,
             _ => is_plausible(&dated),
         };
-        let likely = if dated > counted && is_believed {
-            (left_at(dated), OverdueBy::Date)
-        } else {
-            (left_at(counted), OverdueBy::Age)
+        // A fast clock and a node that was off each make it look younger, so neither times it unless the other agrees.
+        let is_timed = match most_age {
+            Some(_) => dated.abs_diff(delivery.age) <= Written::UNCOUNTED,
+            None => delivery.counting == Counting::Whole && !matches!(date, Written::Whole(_)),
+        };
+        let likely = match (dated > counted && is_believed, is_timed) {
+            (true, true) => (left_at(dated), OverdueBy::Date),
+            (true, false) => (left_at(dated), OverdueBy::LeastDate),
+            (false, true) => (left_at(counted), OverdueBy::Age),
+            (false, false) => (left_at(counted), OverdueBy::LeastAge),
         };
         let is_in_doubt = unix.is_none() || matches!(date, Written::Guessed(_));
         let doubted = [self.wall(now), self.gateways_wall(now)].into_iter().filter(|_| is_in_doubt);
@@ -118,9 +143,10 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn label_overdue(&mut self, now: Instant) -> Result<(), Error> {
         if self.clock.as_mut().is_some_and(|clock| clock.take_change()) {
+            self.looks.patient_until = now + DIALLING;
             let ours = self.outbox.unexpired(now).into_iter().map(|(serial, _)| Subject::Message { serial });
-            let all = self.looks.0.iter().map(|&(_, subject)| subject).chain(ours);
-            self.looks.0 = all.map(|subject| (now, subject)).collect();
+            let all = self.looks.due.iter().map(|&(_, subject)| subject).chain(ours);
+            self.looks.due = all.map(|subject| (now, subject)).collect();
         }
         while let Some(subject) = self.looks.take_due(now) {
             let readings = self.readings(now);
@@ -128,7 +154,7 @@ impl<S: Storage> Client<S> {
                 Subject::Message { serial } => self.label_message(&readings, serial),
                 Subject::Gaps { handle } => self.label_gaps(&readings, handle)?,
             };
-            self.looks.0.extend(next.map(|at| (at, subject)));
+            self.looks.due.extend(next.map(|at| (at, subject)));
         }
         Ok(())
     }
@@ -140,21 +166,25 @@ impl<S: Storage> Client<S> {
         let patience = expiry.earlier_by((message.expiry - message.sent).saturating_sub(UNCONFIRMED_AFTER));
         let told = match expiry.lateness(now) {
             Lateness::InTime if patience.lateness(now) != Lateness::InTime => Lateness::Unconfirmed,
-            lateness => lateness,
+            _ => self.looks.judge(&expiry, now),
         };
         if told != expiry.told {
             self.tell_of_message(&message, told);
             let by_clocks = Some(expiry.with_told(told));
             self.outbox.put(&mut self.records, serial, Outgoing { by_clocks, ..message });
         }
-        [expiry, patience].iter().filter_map(|it| it.next_change(now)).min().filter(|&at| at < message.expiry)
+        [expiry, patience]
+            .iter()
+            .filter_map(|it| self.looks.next_for(it, now))
+            .min()
+            .filter(|&at| at < message.expiry)
     }
 
     fn label_gaps(&mut self, now: &Readings, handle: u32) -> Result<Option<Instant>, Error> {
         let mut loan = self.book.lend(&self.records, handle)?;
         let (from, log) = (loan.conversation.contact.card.key, &mut loan.conversation.inbox.log);
-        let changes = log.relabel(|it| it.lateness(now));
-        let next = log.expiries().filter_map(|it| it.next_change(now)).min();
+        let changes = log.relabel(|it| self.looks.judge(it, now));
+        let next = log.expiries().filter_map(|it| self.looks.next_for(&it, now)).min();
         self.book.take_back(loan, !changes.is_empty());
         self.tell_of_gaps(from, changes);
         Ok(next)

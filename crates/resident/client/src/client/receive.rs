@@ -7,7 +7,7 @@ use super::Client;
 use crate::seal::{TAG_BYTES, pair_secret};
 use crate::state::Conversation;
 use crate::wire::{Extras, Form, Header, Sender};
-use crate::{Card, Discard, Error, Event, Storage, Trust};
+use crate::{Card, Discard, Error, Event, FamilyEvent, Storage, Trust};
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -184,7 +184,12 @@ impl<S: Storage> Client<S> {
         if !matches!(outcome, Ok(()) | Err(Stop::Discard(Discard::Blocked))) {
             return outcome;
         }
-        self.events.staged.insert(first_event, Event::Contact(conversation.contact.clone()));
+        let contact = conversation.contact.clone();
+        let forgot = FamilyEvent::Forgot { contact: contact.card.key };
+        let forgot = (!conversation.inbox.is_of_this_life).then_some(Event::Family(forgot));
+        self.events
+            .staged
+            .splice(first_event..first_event, [Event::Contact(contact)].into_iter().chain(forgot));
         self.book.add(conversation);
         outcome
     }

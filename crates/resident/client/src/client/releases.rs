@@ -85,7 +85,7 @@ impl<S: Storage> Client<S> {
         message.map(|message| message.id).or_else(|| self.call_carried_by(bundle))
     }
 
-    fn call_carried_by(&self, bundle: BundleId) -> Option<MessageId> {
+    pub(super) fn call_carried_by(&self, bundle: BundleId) -> Option<MessageId> {
         let has_it = |call: &&OwnCall| {
             call.sealed.iter().chain(&call.pursuit.earlier).any(|sealed| sealed.envelope.id() == bundle)
         };

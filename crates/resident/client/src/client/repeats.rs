@@ -1,12 +1,15 @@
-//! Files that a node has saved, and that this node may lack. They take long to go up, so the node is asked first, and
-//! those that it lacks go one at a time, after any that no node has yet.
+//! Messages that a node has saved, and that this node may lack.
+//!
+//! Files take long to go up, so the node is asked first, and those that it lacks go one at a time, after any that no node has
+//! yet. A node that says it holds some of our mail is asked about the texts too, in a *digest* of their ids.
 
 use std::collections::BTreeMap;
 
-use harbor_bundle::app::ToNode;
+use harbor_bundle::app::{MOST_IN_DIGEST, ToNode};
 use harbor_bundle::{BundleId, Class, Instant};
 
 use super::Client;
+use super::foresight::Told;
 use crate::state::Outgoing;
 use crate::{Error, Storage};
 
@@ -18,14 +21,13 @@ pub struct Repeats {
     /// By serial.
     lacked: BTreeMap<u64, BundleId>,
     going_up: Option<(u64, BundleId)>,
+    /// If the node holds mail of ours: whether it has room for foresights.
+    pub holding: Option<bool>,
+    /// Oldest first.
+    pub told: Vec<Told>,
 }
 
 impl Repeats {
-    pub fn handle_lacks(&mut self, bundle: BundleId) {
-        let serial = self.asked.remove(&bundle).filter(|&serial| self.going_up != Some((serial, bundle)));
-        self.lacked.extend(serial.map(|serial| (serial, bundle)));
-    }
-
     /// The node has saved it, or has said that it can't.
     pub fn handle_answer(&mut self, bundle: BundleId) {
         self.asked.remove(&bundle);
@@ -34,6 +36,42 @@ impl Repeats {
 }
 
 impl<S: Storage> Client<S> {
+    /// For a new attachment.
+    pub(super) fn repeat_all(&mut self, now: Instant, messages: &[(u64, Outgoing)]) -> Result<(), Error> {
+        let (holding, mut digest) = (self.link.repeats.holding, Vec::new());
+        for (serial, message) in messages {
+            match message
+                .sealed
+                .filter(|_| holding.is_some() && message.is_accepted && message.class == Class::Normal)
+            {
+                Some(sealed) => {
+                    self.link.repeats.asked.insert(sealed.bundle, *serial);
+                    digest.push(sealed.bundle);
+                }
+                None => self.repeat(now, *serial, message)?,
+            }
+            self.outbox.unforeseen.insert(message.handle);
+        }
+        if holding == Some(false) {
+            self.outbox.unforeseen.clear();
+        }
+        digest.chunks(MOST_IN_DIGEST).for_each(|ids| self.tell_node(ToNode::Digest(ids.to_vec())));
+        Ok(())
+    }
+
+    pub(super) fn handle_lacks(&mut self, now: Instant, bundle: BundleId) -> Result<(), Error> {
+        let Repeats { asked, going_up, .. } = &mut self.link.repeats;
+        let serial = asked.remove(&bundle).filter(|&serial| *going_up != Some((serial, bundle)));
+        match serial.and_then(|serial| Some((serial, self.unsettled((serial, bundle))?))) {
+            Some((serial, Outgoing { class: Class::Bulk, .. })) => {
+                _ = self.link.repeats.lacked.insert(serial, bundle)
+            }
+            Some((serial, text)) => self.resubmit(now, serial, &text)?,
+            None => {}
+        }
+        Ok(())
+    }
+
     pub(super) fn repeat(&mut self, now: Instant, serial: u64, message: &Outgoing) -> Result<(), Error> {
         match message.sealed.filter(|_| message.is_accepted && message.class == Class::Bulk) {
             Some(sealed) => {

@@ -2,21 +2,22 @@
 //!
 //! An envelope names its sender only by a handle, so an app can't answer someone who first wrote after its backup.
 //! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching, or by
-//! mail if it is restored at another node. The roster also [tells of blocks](super::roster_blocks), and
-//! [of the messages that await a receipt](super::traces).
+//! mail if it is restored at another node. The roster also [tells of blocks](super::roster_blocks),
+//! [of relatives](super::roster_family), and [of the messages that await a receipt](super::traces).
 
 use std::time::Duration;
 
-use harbor_bundle::app::{SINGLE_DEPOSIT, ToNode};
+use harbor_bundle::app::{FORMER_PAGE, ToNode, list_header, list_page};
 use harbor_bundle::{Instant, Kind, ResidentKey};
 use serde::{Deserialize, Serialize};
 
-use super::Client;
 use super::receive::{Incoming, Stop};
 use super::roster_blocks::PastBlocks;
+use super::roster_family::{RELATIVES_A_PIECE, Relative};
+use super::{Client, trace_pieces};
 use crate::seal::{Key, Secret, pair_secret};
 use crate::state::{Conversation, Table};
-use crate::{Card, Discard, Error, Event, Storage, Trust, wire};
+use crate::{Card, Discard, Error, Event, FamilyEvent, Storage, Trust, wire};
 
 /// The latest conversations, which are the likeliest to be missing from a backup.
 const MOST_ENTRIES: usize = 1024;
@@ -29,6 +30,8 @@ const STAMPED_VERSION: [u8; 1] = [2];
 const BLOCKS_VERSION: [u8; 1] = [3];
 /// Of such pieces, those of the latest stamps. With the rest, they fit what a node keeps.
 const MOST_WITH_BLOCKS: usize = 16;
+/// For a piece that lists [`Relative`]s.
+const FAMILY_VERSION: [u8; 1] = [5];
 /// An urgent offer is answered well within this. The next one would void it.
 const URGENT_GAP: Duration = Duration::from_secs(60);
 
@@ -47,7 +50,7 @@ type Stamps = Vec<u64>;
 type Piece = (Vec<Entry>, Stamps, Option<PastBlocks>);
 
 impl Entry {
-    fn of(Conversation { handle, contact, pair, their_handle, .. }: &Conversation) -> Self {
+    pub fn of(Conversation { handle, contact, pair, their_handle, .. }: &Conversation) -> Self {
         let alias = contact.card.key.is_stand_in().then(|| (pair.clone(), *their_handle));
         let is_blocked = contact.trust == Trust::Blocked;
         Self { handle: *handle, card: contact.card, is_walk_up: contact.is_walk_up, is_blocked, alias }
@@ -78,7 +81,7 @@ impl<S: Storage> Client<S> {
     }
 
     fn deposit(&mut self, now: Instant, handles: Vec<u32>, replaces: bool) -> Result<(), Error> {
-        if !self.link.is_attached() {
+        if !self.link.is_attached() || handles.is_empty() {
             return Ok(());
         }
         let (latest, key) = (&handles[handles.len().saturating_sub(MOST_ENTRIES)..], self.roster_key());
@@ -99,6 +102,9 @@ impl<S: Storage> Client<S> {
         with_blocks.sort_by_key(|&(_, stamp, _)| stamp);
         let with_blocks = &with_blocks[with_blocks.len().saturating_sub(MOST_WITH_BLOCKS)..];
         pieces.extend(with_blocks.iter().map(|it| key.seal_loose(&BLOCKS_VERSION, 0, &wire::encode(it))));
+        for relatives in self.relatives_among(&handles)?.chunks(RELATIVES_A_PIECE) {
+            pieces.push(key.seal_loose(&FAMILY_VERSION, 0, &wire::encode(&relatives)));
+        }
         for (place, sealed) in pieces.into_iter().enumerate() {
             self.tell_node(ToNode::Deposit { sealed, replaces: replaces && place == 0 });
         }
@@ -107,6 +113,17 @@ impl<S: Storage> Client<S> {
 
     /// True if it tells of anyone or anything that we have forgotten. `None` if it is no piece of ours.
     fn read_deposit(&mut self, now: Instant, sealed: &[u8]) -> Option<Result<bool, Error>> {
+        if let Some(page) = list_page(sealed) {
+            let piece = match sealed.strip_prefix(&list_header(page)) {
+                Some(rest) => trace_pieces::Piece::unpack(&self.roster_key().open_loose(
+                    &list_header(page),
+                    0,
+                    rest,
+                )?)?,
+                None => wire::decode(&self.roster_key().open_loose(&[FORMER_PAGE], 0, &sealed[1..])?).ok()?,
+            };
+            return Some(self.recall_traces(now, page, piece));
+        }
         let (version, sealed) = sealed.split_first_chunk()?;
         let plain = self.roster_key().open_loose(version, 0, sealed)?;
         let piece = match *version {
@@ -115,14 +132,21 @@ impl<S: Storage> Client<S> {
             BLOCKS_VERSION => wire::decode(&plain)
                 .map(|(entry, stamp, past)| (vec![entry], vec![stamp], Some(past)))
                 .ok()?,
-            [SINGLE_DEPOSIT] => return Some(self.recall_traces(now, wire::decode(&plain).ok()?)),
+            FAMILY_VERSION => {
+                let mut relatives = wire::decode::<Vec<Relative>>(&plain).ok()?.into_iter();
+                return Some(relatives.try_for_each(|it| self.recall_relative(now, it)).and(Ok(false)));
+            }
             _ => return None,
         };
         Some(self.keep_forgotten(now, piece))
     }
 
     pub(super) fn handle_deposit(&mut self, now: Instant, sealed: &[u8]) -> Result<(), Error> {
-        self.read_deposit(now, sealed).transpose().map(drop)
+        // At any later attachment it may be our own.
+        if self.read_deposit(now, sealed).transpose()?.is_some() && self.is_taking_over() {
+            self.events.push(Event::RosterCame);
+        }
+        Ok(())
     }
 
     /// It may come after the mail that needs it.
@@ -130,6 +154,7 @@ impl<S: Storage> Client<S> {
         if self.read_deposit(now, sealed).ok_or(Discard::Unopened)?? {
             self.tell_node(ToNode::Reconsider);
         }
+        self.events.push(Event::RosterCame);
         Ok(())
     }
 
@@ -227,6 +252,7 @@ impl<S: Storage> Client<S> {
                 && sending.restore.is_none()
                 && incoming.class().is_some();
             if is_revived {
+                self.events.push(Event::Family(FamilyEvent::Forgot { contact: contact.card.key }));
                 (sending.restore, sending.review_at, sending.offer) = (Some(self.restore), Some(now), None);
             }
             // An offer that is not urgent may wait for hours behind the texts.
@@ -252,7 +278,8 @@ impl<S: Storage> Client<S> {
     fn recall_contact(&mut self, now: Instant, entry: &Entry) -> Result<u32, Stop> {
         if let Some(handle) = self.handle_of_entry(entry)?.or(self.recognize(entry.card)?) {
             // They have not heard our new handle, and nothing else may be about to tell them.
-            self.with(handle, |client, Conversation { sending, .. }| {
+            self.with(handle, |client, Conversation { sending, contact, .. }| {
+                client.events.push(Event::Family(FamilyEvent::Forgot { contact: contact.card.key }));
                 sending.restore.get_or_insert_with(|| client.name_a_restore());
                 sending.review_at = Some(now);
                 Ok(())
@@ -275,6 +302,7 @@ impl<S: Storage> Client<S> {
         (sending.restore, sending.restored_at, sending.review_at) =
             (Some(self.name_a_restore()), Some(1), review_at);
         self.events.push(Event::Contact(conversation.contact.clone()));
+        self.events.push(Event::Family(FamilyEvent::Forgot { contact: entry.card.key }));
         let handle = conversation.handle;
         self.book.add(conversation);
         Ok(handle)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Submit, ToNode};
-use harbor_bundle::{Class, Instant};
+use harbor_bundle::{Class, Instant, ReaderCheck};
 use harbor_region::NodeId;
 
 use super::Client;
@@ -139,6 +139,7 @@ impl<S: Storage> Client<S> {
             again: false,
             seen_at: conversation.seen_at,
             train,
+            reader: Some(ReaderCheck::of(bundle, &conversation.contact.card.key)),
         }));
         Ok(())
     }
@@ -242,7 +243,7 @@ impl<S: Storage> Client<S> {
         let begins_start = stamp.start.is_some_and(|(_, parent)| parent != Parent::Implied);
         let is_slow = message.class == Class::Normal
             && self.radio_wait(message.to_home).is_some_and(|wait| wait >= IDLE_WAIT || !begins_start);
-        if since_writing > now - message.sent + Written::SLOT {
+        if since_writing > now - message.sent + Written::UNCOUNTED / 2 {
             Written::whole(written)
         } else if is_slow && !extras.gap_expiry.is_some_and(GapExpiry::is_exact) {
             Written::slot(written)

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Refusal, Submit, ToNode};
-use harbor_bundle::{Class, Instant, Lifetime, Mailbox};
+use harbor_bundle::app::{Outlook, Refusal, StandingLeave, Submit, ToNode};
+use harbor_bundle::{Class, Instant, Lifetime, Mailbox, ReaderCheck};
+use harbor_region::NodeId;
 
 use super::Client;
 use crate::expiry::{Expiry, TimeLeft};
 use crate::seal::Recipe;
 use crate::state::{Conversation, Outgoing, Sealing, Table};
 use crate::wire::Cancelled;
-use crate::{Body, Draft, Error, Event, GroupEvent, InGroup, Lateness, MessageId, Storage};
+use crate::{Body, Draft, Error, Event, FamilyEvent, GroupEvent, InGroup, Lateness, MessageId, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
 const EXPIRED_REACH: u32 = 4096;
@@ -42,7 +43,7 @@ impl<S: Storage> Client<S> {
                 .as_ref()
                 .map(|clock| Expiry::new(&clock.readings(now), TimeLeft::exactly(left))),
         };
-        let serial = match (&draft.body.packed, self.outbox.next_serial()) {
+        let serial = match (&draft.body.packed, self.outbox.next_serial(message.class)) {
             (None, _) => Err(Refusal::Invalid),
             (_, None) => Err(Refusal::Quota { retry_after: FULL_RETRY }),
             (_, Some(serial)) => Ok(serial),
@@ -52,9 +53,17 @@ impl<S: Storage> Client<S> {
             self.records.put(Table::Body, serial, &draft.body);
             self.outbox.put(&mut self.records, serial, message);
             self.looks.at_new_message(serial, &message);
-            self.ask_admission(serial, &message, draft.to.mailbox());
+            match self.may_skip_admission(serial, &message) {
+                true => self.link.unasked = Some(serial),
+                false => self.ask_admission(serial, &message, draft.to.mailbox()),
+            }
         }
+        let is_tiding = draft.body.is_tiding();
         self.events.push(Event::Queued { draft, at: now });
+        if is_tiding {
+            let mark = self.naming_of(&message).mark.bits();
+            self.events.push(Event::Family(FamilyEvent::Sent { id: message.id, mark }));
+        }
         if let Err(refusal) = serial {
             self.events.push(Event::Refused { id: message.id, refusal });
         }
@@ -64,6 +73,29 @@ impl<S: Storage> Client<S> {
     /// No draft may be held back then, as one that stands before it must get its number first.
     pub fn has_unsealed_emergency(&self) -> bool {
         self.outbox.drafts().any(|it| self.outbox.get(it).is_some_and(|it| it.class == Class::Emergency))
+    }
+
+    /// It passes no draft, as positions follow the order of sending.
+    fn may_skip_admission(&self, serial: u64, message: &Outgoing) -> bool {
+        let is_unsaved = |last| self.outbox.get(last).is_some_and(|it| !it.is_accepted && !it.is_expired);
+        message.class == Class::Normal
+            && message.body_bytes <= StandingLeave::LARGEST_BODY_BYTES
+            && self.link.leave.as_ref().is_some_and(|leave| leave.covers(message.to_home))
+            && !self.link.unasked.is_some_and(is_unsaved)
+            && self.outbox.drafts().all(|draft| draft == serial)
+    }
+
+    /// Seals the text that needs no answer, as if the node had given the usual ones.
+    pub(super) fn use_leave(&mut self, now: Instant) -> Result<(), Error> {
+        let Some((serial, to_home)) = self.unasked_draft() else { return Ok(()) };
+        self.hear_outlook(now, to_home, Outlook::Fast);
+        self.handle_admitted(now, serial)
+    }
+
+    pub(super) fn unasked_draft(&self) -> Option<(u64, NodeId)> {
+        let serial = self.link.unasked?;
+        let draft = self.outbox.get(serial).filter(|it| it.sealed.is_none() && !it.is_expired)?;
+        Some((serial, draft.to_home))
     }
 
     /// A node answers in order, so positions follow the order of sending.
@@ -157,10 +189,20 @@ impl<S: Storage> Client<S> {
             Some(recipe) => recipe.envelope(self.records.get::<Body>(Table::Body, serial)?.packed()),
             None => self.records.get(Table::Envelope, serial)?,
         };
-        let seen_at = self.book.read(&self.records, message.handle, |known| known.seen_at)?;
+        let (seen_at, key) =
+            self.book.read(&self.records, message.handle, |known| (known.seen_at, known.contact.card.key))?;
+        let reader = Some(ReaderCheck::of(sealed.bundle, &key));
         // The node that accepted the message may never have had the envelope that replaced it.
         let (age, again) = (now - message.sent, message.is_accepted && sealed.sealing != Sealing::Again);
-        self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at, train: None }));
+        self.tell_node(ToNode::Submit(Submit {
+            request: None,
+            envelope,
+            age,
+            again,
+            seen_at,
+            train: None,
+            reader,
+        }));
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Class;
+use harbor_bundle::{Class, Counting};
 
 use super::Client;
 use super::open::Opened;
@@ -12,7 +12,7 @@ use crate::expiry::{Expiry, TimeLeft};
 use crate::log::{Change, Come, Entry, Moment, When};
 use crate::state::Conversation;
 use crate::wire::{Aside, Check, Extras, Fingerprint, Form, Withdrawn, Written};
-use crate::{Body, Discard, Error, Event, Storage};
+use crate::{Body, Discard, Error, Event, FamilyEvent, Storage};
 
 /// What names an authentic message.
 pub struct Message {
@@ -50,8 +50,9 @@ impl<S: Storage> Client<S> {
             return Err(Discard::Duplicate.into());
         }
 
+        entry.come.written = self.time_of_writing(incoming, written.unwrap_or(Written::Unknown));
+        let written = written.map(|date| self.unless_disproved(incoming, date));
         let date = written.unwrap_or(Written::Unknown);
-        entry.come.written = self.time_of_writing(incoming, date);
         entry.expiry = Some(self.expiry_of_gap(incoming, extras.gap_expiry, written));
         let (from, entry) = (conversation.contact.card.key, *entry);
         let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
@@ -66,6 +67,9 @@ impl<S: Storage> Client<S> {
             if self.may_be_from_block(incoming, conversation, &entry, date)? {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }
+            if body.is_tiding() {
+                self.events.push(Event::Family(FamilyEvent::Came { from, pos, mark: entry.mark.bits() }));
+            }
         }
         let ended = Expiry::new(&self.readings(incoming.now), TimeLeft::exactly(Duration::ZERO));
         for change in conversation.inbox.log.withdraw(&extras.aside.withdrawn, &entry, ended) {
@@ -78,7 +82,13 @@ impl<S: Storage> Client<S> {
         // A handshake ended while it was a draft. The key that it was written for could confirm a guess at it.
         if let Some(unused) = extras.aside.check.and_then(|it| it.ratchet).filter(|_| !entry.come.is_resealed)
         {
-            self.spend_key(incoming.now, conversation, number, Some(unused), opened.header.branch())?;
+            self.spend_key(
+                incoming.now,
+                conversation,
+                number,
+                Some(unused),
+                opened.branch_of(&opened.header),
+            )?;
         }
         self.take_news(conversation, incoming, &extras)?;
         // The offer that tells of their restore may be lost. The answer to ours says whether they have our key.
@@ -144,6 +154,13 @@ impl<S: Storage> Client<S> {
         Ok((message, extras))
     }
 
+    fn unless_disproved(&self, &Incoming { now, delivery, .. }: &Incoming<'_>, date: Written) -> Written {
+        let walls = [self.wall(now), self.gateways_wall(now)]
+            .into_iter()
+            .filter(|_| delivery.counting == Counting::Whole);
+        walls.fold(date, |date, wall| date.unless_older_than(delivery.age, wall))
+    }
+
     fn time_of_writing(&self, &Incoming { now, delivery, .. }: &Incoming<'_>, date: Written) -> When {
         // The nodes never count more time than has passed.
         let moment = |unix, wall| Moment::before(now, wall, date.age(unix, delivery.age).max(delivery.age));
@@ -168,6 +185,9 @@ impl<S: Storage> Client<S> {
         let is_theirs = entry.come.restored_at.is_some_and(|at| !log.is_blank() && !log.knows_restore(at));
         if is_theirs || (entry.settled > log.top() || log.doubts_place_of(entry)) && !entry.is_copy {
             self.events.push(Event::Restored { contact: conversation.contact.card.key });
+        }
+        if entry.settled > log.top() && !entry.is_copy {
+            self.events.push(Event::Family(FamilyEvent::Forgot { contact: conversation.contact.card.key }));
         }
         let mut entries = [&[*entry], &left[..]].concat();
         let is_awaited = |it: &Entry| log.gaps_among(it.number..=it.number, it.mark).next().is_some();
@@ -241,7 +261,7 @@ impl<S: Storage> Client<S> {
             conversation,
             entry.number,
             opened.key.ratchet(),
-            opened.header.branch(),
+            opened.branch_of(&opened.header),
         )?;
         let owed = self.hold_receipt(conversation, incoming, age);
         conversation.inbox.owe(entry, owed);

@@ -14,8 +14,8 @@ use crate::{Error, Identity, Storage};
 const WRITES_IN_A_LIFETIME: u32 = 100;
 
 impl<S: Storage> Client<S> {
-    /// Starts or restarts the app on a real device. From then on, `now` is what [`Self::read_clocks`] or
-    /// [`Self::handle_gateway_clock`] last returned.
+    /// Starts or restarts the app on a real device. From then on, `now` is what [`Self::read_clocks`],
+    /// [`Self::set_boot`] or [`Self::handle_gateway_clock`] last returned.
     pub fn open_on_device(
         identity: Identity,
         storage: S,
@@ -38,7 +38,7 @@ impl<S: Storage> Client<S> {
     /// Call before each batch of inputs.
     pub fn read_clocks(&mut self, reading: Now) -> Instant {
         let Some(clock) = &mut self.clock else { return reading.wall };
-        let (was_set, now) = (clock.read(reading, self.link.is_attached()), clock.now());
+        let (was_set, now) = (clock.read(reading, self.link.is_open()), clock.now());
         if was_set {
             self.outbox.edit(&mut self.records, |message| message.written.take().is_some());
             self.doubt_dates_of_calls();
@@ -54,23 +54,39 @@ impl<S: Storage> Client<S> {
         let was_adrift = clock.readings(now).is_adrift;
         let last = clock.witnessed_readings();
         let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
-        let (now, readings) = (clock.now(), clock.readings(clock.now()));
-        // Nobody can say whether these were written before that time or after it, and there is no other copy.
+        let now = clock.now();
+        self.outbox.edit(&mut self.records, |message| message.written.take_if(|_| was_set).is_some());
+        if was_adrift || !missed.is_zero() {
+            self.spare_unsaved(now, missed);
+        }
+        self.date_alerts(now, gateway, missed, &last);
+        now
+    }
+
+    /// Call at a start, if the device's steady clock counts from its boot, with a number that no other boot has.
+    pub fn set_boot(&mut self, now: Instant, boot: u64) -> Instant {
+        let missed = self.clock.as_mut().map_or(Duration::ZERO, |clock| clock.set_boot(boot));
+        if !missed.is_zero() {
+            self.spare_unsaved(now + missed, missed);
+        }
+        now + missed
+    }
+
+    /// The time for which the app was away doesn't count against what has no other copy.
+    fn spare_unsaved(&mut self, now: Instant, missed: Duration) {
+        let readings = self.readings(now);
         self.outbox.edit(&mut self.records, |message| {
-            let is_spared = !message.is_accepted && (was_adrift || !missed.is_zero());
-            if is_spared {
+            if !message.is_accepted {
                 *message =
                     Outgoing { sent: message.sent + missed, expiry: message.expiry + missed, ..*message };
                 message.by_clocks = message.by_clocks.map(|it| it.renewed(&readings, message.expiry - now));
             }
-            message.written.take_if(|_| was_set).is_some() || is_spared
+            !message.is_accepted
         });
         if !missed.is_zero() {
             self.discount_guessed_time(now);
             self.spare_calls(missed);
         }
-        self.date_alerts(now, gateway, missed, &last);
-        now
     }
 
     /// When the time that the app has run is next worth a write of its own.
@@ -111,12 +127,6 @@ impl<S: Storage> Client<S> {
     /// Whether a neighbour of the gateway has a later time than both it and this device.
     pub(super) fn is_time_disputed(&self, now: Instant) -> bool {
         self.neighbours_time(now) > Some(self.wall(now) + TOLERANCE)
-    }
-
-    /// Whether a message of this age may have lain on the gateway while that was off.
-    pub(super) fn may_predate_gateway(&self, now: Instant, age: Duration) -> bool {
-        let uptime = self.clock.as_ref().and_then(|clock| clock.gateways_uptime(now));
-        uptime.is_some_and(|uptime| uptime <= age + LEAST_LEAP)
     }
 
     /// A clock that is borne out may still differ from the gateway's, and either may be the right one.

@@ -136,9 +136,9 @@ impl<S: Storage> Client<S> {
             let header =
                 Header { extras: car.extras, form: Form::Known { handle, number }, stamp, former_branch };
             let key = match &opened.key {
-                OpenedWith::Ratchet(id, _) => {
-                    self.leaf_of(conversation, *id, number)?.and_then(|leaf| leaf.key(header.branch()))
-                }
+                OpenedWith::Ratchet(id, _) => self
+                    .leaf_of(conversation, *id, number)?
+                    .and_then(|leaf| leaf.key(opened.branch_of(&header))),
                 OpenedWith::Lasting(key) => Some(key.clone()),
                 OpenedWith::Header => None,
             };

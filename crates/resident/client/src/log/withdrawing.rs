@@ -132,7 +132,20 @@ impl Log {
 
     /// The nearest line, from this index upward, that may stand for the message with this number.
     fn holder_of(&self, number: u32, index: usize, withdrawn: &Withdrawn) -> Option<usize> {
-        (0..=index).rfind(|&it| self.may_stand_for(it, number, withdrawn))
+        let holders = || (0..=index).rev().filter(|&it| self.may_stand_for(it, number, withdrawn));
+        // A run is named again until a receipt comes, and another life's gap may have opened meanwhile.
+        let is_theirs = |&it: &usize| self.lines[it].mark_at(number).is_some();
+        let is_marked = holders().any(|it| is_theirs(&it));
+        holders().find(|it| !is_marked || is_theirs(it) || !self.leads_past(*it, withdrawn))
+    }
+
+    /// Whether the first mark that is known below this line has a number at which the run's own start has another message.
+    fn leads_past(&self, index: usize, Withdrawn { run, .. }: &Withdrawn) -> bool {
+        let next = self.lines[index..].iter().find_map(|it| Some((it.last, it.mark?)));
+        next.filter(|&(number, _)| number > run.last).is_some_and(|(number, mark)| {
+            let own = run.mark.plus(number - run.last);
+            mark != own && self.lines.iter().any(|it| it.mark_at(number) == Some(own))
+        })
     }
 
     fn may_stand_for(&self, index: usize, number: u32, withdrawn: &Withdrawn) -> bool {

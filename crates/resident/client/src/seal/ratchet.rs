@@ -71,17 +71,23 @@ impl Ratchet {
         Self { id, nodes: vec![Node { first: first.into(), height: 0, on_spine: true, secret: root }] }
     }
 
-    /// For the numbers below 2^height.
-    pub(super) fn bounded(height: u8, root: Secret) -> Self {
-        Self { id: 0, nodes: vec![Node { first: 0, height, on_spine: false, secret: root }] }
+    /// For 2^height numbers.
+    pub(super) fn bounded(first: u64, height: u8, root: Secret) -> Self {
+        Self { id: 0, nodes: vec![Node { first, height, on_spine: false, secret: root }] }
     }
 
     pub fn step(&self, number: u32) -> Option<Step> {
-        let number = u64::from(number);
+        self.step_to(number.into(), 0)
+    }
+
+    /// To the subtree of this height that has the number.
+    pub(super) fn step_to(&self, number: u64, height: u8) -> Option<Step> {
         let index = self.nodes.partition_point(|node| node.numbers().end <= number);
         let mut node = self.nodes.get(index).filter(|node| node.first <= number)?.clone();
         let mut siblings = Vec::new();
-        while let Some([left, right]) = node.children() {
+        while (node.on_spine || node.height > height)
+            && let Some([left, right]) = node.children()
+        {
             let (toward, away) = if number < right.first { (left, right) } else { (right, left) };
             siblings.push(away);
             node = toward;

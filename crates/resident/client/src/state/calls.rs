@@ -13,7 +13,7 @@ use crate::clock::Readings;
 use crate::expiry::Expiry;
 use crate::seal::{Grant, Print, Role, Secret, Ticket};
 use crate::wire::Reply;
-use crate::{CallDraft, CallId, CallState, Error, MessageId, Storage};
+use crate::{CallDraft, CallId, CallState, Error, MessageId, Need, Storage};
 
 /// The rows of [`Table::Dispatch`].
 pub const REGISTRATION_ROW: u64 = 0;
@@ -31,6 +31,8 @@ pub const RESTORED_ROW: u64 = 9;
 pub const HOLDERS_ROW: u64 = 12;
 /// The keys that plans have stopped listing, the latest last.
 pub const DROPPED_ROW: u64 = 15;
+/// At a caller, the hints of the dispatchers whom plans have dropped, and when she had each plan.
+pub const LEFT_ROW: u64 = 32;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]
@@ -86,6 +88,8 @@ pub struct OwnCall {
     pub timing: Timing,
     #[serde(deserialize_with = "if_stored")]
     pub is_signed: bool,
+    #[serde(deserialize_with = "if_stored")]
+    pub need: Option<Need>,
 }
 
 /// What times a call.
@@ -121,6 +125,9 @@ pub struct Pursuit {
     /// Another county's desks get it too. A device says so again at each start, while it waits.
     #[serde(skip)]
     pub is_shared: bool,
+    /// It was sealed before that was known.
+    #[serde(skip)]
+    pub must_say_shared: bool,
 }
 
 /// A reply that a caller knows of, by its position.

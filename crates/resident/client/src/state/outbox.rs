@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Class, Instant, Lifetime};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Naming, Records, Table};
+use super::{Naming, Pages, Records, Table};
 use crate::expiry::Expiry;
 use crate::seal::Print;
 use crate::{MessageId, Storage};
@@ -64,26 +64,38 @@ pub enum Sealing {
     Again,
 }
 
-/// Serials rise in the order of sending.
+/// Serials rise in the order of sending. The low bits of each name its page.
 #[derive(Default)]
 pub struct Outbox {
     messages: BTreeMap<u64, Box<Outgoing>>,
     by_number: BTreeMap<(u32, u32), u64>,
     /// The handles and serials of those that have no number yet.
     drafts: BTreeSet<(u32, u64)>,
-    unaccepted: BTreeMap<BundleId, u64>,
+    by_bundle: BTreeMap<BundleId, u64>,
     expiries: BTreeSet<(Instant, u64)>,
     next_serial: u64,
     /// The conversations that have envelopes whose receipts the node has yet to be told of.
     pub unforeseen: BTreeSet<u32>,
-    /// The roster's list of the messages that await a receipt is out of date.
-    pub is_untraced: bool,
+    pub pages: Pages,
 }
 
 impl Outbox {
+    /// The next of its conversation and the last say where a receipt's run may begin and end, so theirs change too.
+    fn untrace(&mut self, serial: u64, message: &Outgoing) {
+        let number = message.sealed.map_or(0, |sealed| sealed.number);
+        let others = [
+            self.among(message.handle, number + 1..=u32::MAX).next(),
+            self.all_of(message.handle).rfind(|it| it.0 != serial),
+        ];
+        let serials = others.into_iter().flatten().map(|it| it.0).chain([serial]);
+        self.pages.stale.extend(Vec::from_iter(serials.map(Pages::of)));
+    }
+
     /// `None` if the outbox is full.
-    pub fn next_serial(&self) -> Option<u64> {
-        (self.expiries.len() < MOST_UNEXPIRED).then_some(self.next_serial)
+    pub fn next_serial(&mut self, class: Class) -> Option<u64> {
+        self.pages
+            .serial_from(self.next_serial, class == Class::Emergency)
+            .filter(|_| self.expiries.len() < MOST_UNEXPIRED)
     }
 
     pub fn get(&self, serial: u64) -> Option<Outgoing> {
@@ -119,12 +131,15 @@ impl Outbox {
         self.next_serial = self.next_serial.max(serial + 1);
         if !message.is_expired {
             self.expiries.insert((message.expiry, serial));
+            self.pages.insert(serial);
+        } else {
+            self.pages.remove(serial);
         }
         if let Some(sealed) = message.sealed {
             self.by_number.insert((message.handle, sealed.number), serial);
             // One that was cancelled or has expired is released, so a `Saved` that crossed that means nothing.
-            if !message.is_accepted && !message.is_expired {
-                self.unaccepted.insert(sealed.bundle, serial);
+            if !message.is_expired {
+                self.by_bundle.insert(sealed.bundle, serial);
             }
         } else {
             self.drafts.insert((message.handle, serial));
@@ -138,7 +153,7 @@ impl Outbox {
         self.drafts.remove(&(message.handle, serial));
         if let Some(sealed) = message.sealed {
             self.by_number.remove(&(message.handle, sealed.number));
-            self.unaccepted.remove(&sealed.bundle);
+            self.by_bundle.remove(&sealed.bundle);
         }
     }
 
@@ -148,7 +163,9 @@ impl Outbox {
         self.unforeseen
             .extend((bundle(message) != self.get(serial).and_then(bundle)).then_some(message.handle));
         let is_awaited = |message: Outgoing| message.sealed.is_some() && !message.is_expired;
-        self.is_untraced |= is_awaited(message) != self.get(serial).is_some_and(is_awaited);
+        if is_awaited(message) != self.get(serial).is_some_and(is_awaited) {
+            self.untrace(serial, &message);
+        }
         if message.is_expired {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);
@@ -161,11 +178,18 @@ impl Outbox {
         for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe, Table::ReplacedBy] {
             records.remove(table, serial);
         }
-        self.is_untraced |= self.get(serial).is_some_and(|it| it.sealed.is_some() && !it.is_expired);
+        if let Some(message) = self.get(serial).filter(|it| it.sealed.is_some() && !it.is_expired) {
+            self.untrace(serial, &message);
+        }
         self.unindex(serial);
+        self.pages.remove(serial);
         if self.messages.is_empty() {
             // An emptied tree keeps a node, and the lab has 100,000 idle apps.
-            *self = Self { next_serial: self.next_serial, is_untraced: self.is_untraced, ..Self::default() };
+            *self = Self {
+                next_serial: self.next_serial,
+                pages: std::mem::take(&mut self.pages),
+                ..Self::default()
+            };
         }
     }
 
@@ -187,6 +211,10 @@ impl Outbox {
                 self.put(records, serial, message);
             }
         }
+    }
+
+    pub fn has_unaccepted_emergency(&self) -> bool {
+        self.messages.values().any(|it| it.class == Class::Emergency && !it.is_accepted && !it.is_expired)
     }
 
     pub fn last_sent(&self) -> Instant {
@@ -211,12 +239,12 @@ impl Outbox {
     }
 
     pub fn unaccepted(&self, bundle: &BundleId) -> Option<u64> {
-        self.unaccepted.get(bundle).copied()
+        self.sealed_in(bundle).filter(|serial| !self.messages[serial].is_accepted)
     }
 
-    /// The serials of the unexpired messages, from the one that has longest to live.
-    pub fn last_to_expire(&self) -> impl Iterator<Item = u64> {
-        self.expiries.iter().rev().map(|&(_, serial)| serial)
+    /// The unexpired message whose latest envelope this is.
+    pub fn sealed_in(&self, bundle: &BundleId) -> Option<u64> {
+        self.by_bundle.get(bundle).copied()
     }
 
     /// The soonest expiry, and whose it is.

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::{Error, Event, RecordKey, Storage, Writes};
 
 /// The first byte of the profile. It covers the encoding of every record.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
 /// A row of the profile's table that only an app which has been restored has.
@@ -18,6 +18,8 @@ const RESTORE_ROW: u64 = 1;
 const CLOCK_ROW: u64 = 2;
 /// The latest restore after which some mail did not open.
 const UNOPENED_ROW: u64 = 8;
+/// How many conversations there were at the upgrade to version 6.
+const UPGRADED_ROW: u64 = 24;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -91,6 +93,8 @@ pub enum Table {
     RecalledBlocks,
     /// One row about the messages that the roster lists, and one for the pace of those lists.
     Traces,
+    /// One row, with the latest choices of who is in the resident's family.
+    Family,
     /// It has one row.
     Pass = 72,
 }
@@ -158,10 +162,14 @@ impl<S: Storage> Records<S> {
         if version < 4 {
             super::version_3::upgrade(self)?;
         }
-        if version < VERSION {
+        if version < 5 {
             super::version_4::upgrade(self)?;
         }
         let (_, profile): (u8, Profile) = self.get(Table::Profile, 0)?;
+        if version < 6 {
+            self.put(Table::Profile, UPGRADED_ROW, &self.rows(Table::Conversation)?.len());
+            self.put_profile(&profile);
+        }
         if profile.owner == owner { Ok(profile) } else { Err(Error::WrongIdentity) }
     }
 
@@ -171,6 +179,11 @@ impl<S: Storage> Records<S> {
 
     pub fn restore(&self) -> Result<u64, Error> {
         Ok(self.get_optional(RESTORE_ROW)?.unwrap_or(0))
+    }
+
+    /// Whether an envelope of version 5 may come under one of this conversation's ratchets.
+    pub fn is_from_version_5(&self, handle: u32) -> Result<bool, Error> {
+        Ok(self.get_optional(UPGRADED_ROW)? > Some(handle))
     }
 
     /// True the first time for each restore.
@@ -183,7 +196,12 @@ impl<S: Storage> Records<S> {
     }
 
     pub fn clock(&self) -> Result<Option<Clock>, Error> {
-        self.get_optional(CLOCK_ROW)
+        let mut clock: Option<Clock> = self.get_optional(CLOCK_ROW)?;
+        // Up to version 5, nothing follows it.
+        if let Ok(Some((_, in_boot))) = self.get_optional::<(Clock, _)>(CLOCK_ROW) {
+            clock.iter_mut().for_each(|clock| clock.last_in_boot = in_boot);
+        }
+        Ok(clock)
     }
 
     fn get_optional<T: DeserializeOwned>(&self, row: u64) -> Result<Option<T>, Error> {
@@ -248,7 +266,7 @@ impl<S: Storage> Records<S> {
         if let Some(clock) = clock
             && (clock.take_news() || !self.writes.is_empty())
         {
-            self.put(Table::Profile, CLOCK_ROW, clock);
+            self.put(Table::Profile, CLOCK_ROW, &(&*clock, clock.in_boot()));
         }
         if !self.writes.is_empty() || !events.is_empty() {
             self.storage.commit(std::mem::take(&mut self.writes), events)?;

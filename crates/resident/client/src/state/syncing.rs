@@ -17,6 +17,7 @@ pub struct Syncing {
     pub plan_steps: Vec<PlanStep>,
     /// When a call that this app couldn't open last made it ask its home for a plan.
     pub doubted_plan: Option<Instant>,
+    pub has_unopened: bool,
     /// Colleagues' lists that came before the gateway had given this app its calls, by their keys.
     pub early_lists: BTreeMap<[u8; 32], Vec<(Name, Digest)>>,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.

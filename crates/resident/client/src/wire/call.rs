@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Written, put, take};
 use crate::seal::{Grant, Secret, Ticket};
-use crate::{Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Spot};
+use crate::{Act, Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Need, Spot};
 
 /// Comes before each form but a call.
 const PREFIX: u8 = 0xE0;
@@ -25,6 +25,12 @@ const REPEAT_SHIFT: u32 = 5;
 const LONG_REPEAT: u32 = 7;
 /// The same, with a signature behind it. Only the earlier form has nonces this small.
 const SIGNED: u32 = 6;
+/// The same, with a byte before it: the caller's need in the low three bits, and then the next two flags.
+const DETAILED: u32 = 0;
+const HAS_WAITED: u8 = 1 << 3;
+const IS_SIGNED: u8 = 1 << 4;
+/// From one. Any other number is no choice.
+const NEEDS: [Need; 5] = [Need::Life, Need::Medicine, Need::Supplies, Need::Transport, Need::Information];
 /// A fifth byte, of zero, says that a call [is shared](CallText::is_shared). Earlier releases read the same nonce from those five.
 const NONCE_BYTES: usize = 4;
 
@@ -65,6 +71,9 @@ pub struct CallText {
     /// Its caller has given the same words to another county's desks.
     pub is_shared: bool,
     pub is_walk_up: bool,
+    pub need: Option<Need>,
+    /// It was sealed long after it was written, so `gateway` may not be where its caller was then.
+    pub has_waited: bool,
     pub written: Written,
     /// Absent at home.
     pub gateway: Option<NodeId>,
@@ -186,6 +195,26 @@ pub enum Remark {
     /// The author of the reply with this nonce will say if it is confirmed. Earlier releases say neither.
     Awaited([u8; 4]),
     Confirmed([u8; 4]),
+    Did(Deed),
+    /// The first desk's clock and its gateway's disagreed, with none to judge between them. The word has the earlier date.
+    MayDate {
+        word: CallId,
+        unix_s: u32,
+        /// That gateway's run, and its uptime when the word was written. While the run lasts, those prove the age.
+        counted: Option<(u64, i64)>,
+    },
+}
+
+/// A line of a call's log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Deed {
+    /// Those that its dispatcher had before her. A later word is not ranked by it.
+    pub words: Vec<CallId>,
+    pub by: Initials,
+    pub unix_s: u32,
+    /// Above that of every deed that she knew of, so no clock decides between two ranks. It is zero for a mark.
+    pub order: u8,
+    pub act: Act,
 }
 
 /// Replies sort in the order in which they were written.
@@ -376,18 +405,25 @@ impl CallText {
             self.follows.is_some(),
         ];
         let flags = flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
+        let need = NEEDS.iter().position(|&need| Some(need) == self.need).map_or(0, |place| place as u8 + 1);
+        let details = need | if self.has_waited { HAS_WAITED } else { 0 };
         let repeat = match self.nonce {
+            _ if details != 0 => DETAILED,
             _ if self.signature.is_some() => SIGNED,
-            SIGNED if self.form != Self::EARLIER => LONG_REPEAT,
-            nonce => nonce.min(LONG_REPEAT),
+            nonce if self.form == Self::EARLIER => nonce.min(LONG_REPEAT),
+            _ => LONG_REPEAT,
         };
         let mut bytes = vec![flags | (repeat << REPEAT_SHIFT) as u8];
-        if self.signature.is_some() || repeat == LONG_REPEAT {
-            put(&mut bytes, &self.nonce);
-            if self.is_shared && bytes.len() == 1 + NONCE_BYTES {
-                bytes[NONCE_BYTES] |= 0x80;
-                bytes.push(0);
+        if details != 0 {
+            bytes.push(details | if self.signature.is_some() { IS_SIGNED } else { 0 });
+        }
+        if details != 0 || self.signature.is_some() || repeat == LONG_REPEAT {
+            let mut nonce = encode(&self.nonce);
+            if self.is_shared && nonce.len() == NONCE_BYTES {
+                nonce[NONCE_BYTES - 1] |= 0x80;
+                nonce.push(0);
             }
+            bytes.extend(nonce);
         }
         self.signature.iter().for_each(|signature| put(&mut bytes, signature));
         bytes.extend(self.written.encode());
@@ -419,10 +455,17 @@ impl CallText {
         let flags: u8 = take(bytes)?;
         let has = |bit: u8| flags >> bit & 1 == 1;
         let repeat = u32::from(flags) >> REPEAT_SHIFT;
-        let is_signed = repeat == SIGNED && form != Self::EARLIER;
-        let has_nonce = is_signed || repeat == LONG_REPEAT;
+        let is_detailed = repeat == DETAILED && form != Self::EARLIER;
+        let details: u8 = if is_detailed { take(bytes)? } else { 0 };
+        let is_signed = repeat == SIGNED && form != Self::EARLIER || details & IS_SIGNED != 0;
+        let has_nonce = is_detailed || is_signed || repeat == LONG_REPEAT;
         let text = Self {
             form,
+            need: usize::from(details % HAS_WAITED)
+                .checked_sub(1)
+                .and_then(|place| NEEDS.get(place))
+                .copied(),
+            has_waited: details & HAS_WAITED != 0,
             is_shared: has_nonce
                 && bytes.iter().position(|byte| byte & 0x80 == 0) == Some(NONCE_BYTES)
                 && matches!(bytes[NONCE_BYTES - 1..], [0x81..=0xFF, 0, ..]),

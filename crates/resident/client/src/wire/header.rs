@@ -104,7 +104,7 @@ impl Header {
     }
 
     pub fn branch(&self) -> Option<Branch> {
-        let former = self.former_branch.map(|[high, low, _]| Branch(u16::from_be_bytes([high, low])));
+        let former = self.former_branch.map(|[high, low, _]| Branch::bough(u16::from_be_bytes([high, low])));
         self.last_stamp().map(Stamp::branch).or(former)
     }
 

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub use aside::{Aside, Former};
 pub use call::{
-    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, OtherKeys, Remark, Reply, Retold, ToCaller,
+    CallHeader, CallText, Deed, Enrolled, Enrolment, Errand, Fix, OtherKeys, Remark, Reply, Retold, ToCaller,
     ToDispatcher, decode, encode, words_of,
 };
 pub use extras::{Extras, Run};

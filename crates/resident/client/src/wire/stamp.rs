@@ -53,6 +53,10 @@ impl Mark {
         Self(bits as u16 % IS_NAMED)
     }
 
+    pub fn bits(self) -> u16 {
+        self.0
+    }
+
     pub fn plus(self, steps: u32) -> Self {
         Self::new(steps.wrapping_add(self.0.into()))
     }
@@ -95,7 +99,11 @@ impl Stamp {
     }
 
     pub fn branch(self) -> Branch {
-        Branch(self.mark.0 ^ self.name().map_or(0, |name| name.0 as u16))
+        let bough = self.mark.0 ^ self.name().map_or(0, |name| name.0 as u16);
+        Branch::on_bough(
+            bough,
+            self.name().map(|name| name.0 >> u16::BITS << MARK_BITS | u32::from(self.mark.0)),
+        )
     }
 
     /// A named draft may get another number in each life of its app. A bare one can't.

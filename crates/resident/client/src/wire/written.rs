@@ -50,6 +50,8 @@ pub enum Written {
 
 impl Written {
     pub const SLOT: Duration = Duration::from_secs(SLOT_S);
+    /// About the most that running nodes fail to count, as while a link stalls.
+    pub const UNCOUNTED: Duration = Duration::from_secs(360);
     pub const SLOT_BYTES: usize = 2;
 
     pub fn slot(unix: Instant) -> Self {
@@ -71,6 +73,14 @@ impl Written {
 
     pub fn disputed(unix: Instant) -> Self {
         Self::Disputed(seconds(unix) % DISPUTED)
+    }
+
+    /// No date, if it makes a message older by this clock than nodes that never stopped have counted. Then one of the two
+    /// clocks is wrong. A whole date says that the message waited in a closed app, where no node could count.
+    pub fn unless_older_than(self, whole_age: Duration, wall: Instant) -> Self {
+        let is_disproved = !matches!(self, Self::Whole(_))
+            && self.believed().age(Some(wall), whole_age) > whole_age + Self::UNCOUNTED;
+        if is_disproved { Self::Unknown } else { self }
     }
 
     /// As if a guess were right.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Area, Extras, LONGEST_LIFETIME, Sequel, Signed, Warning};
+use harbor_alert::{Area, Extras, LONGEST_LIFETIME, Sequel, Signed, Source, THREADS_EACH, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
 use harbor_client::AlertStanding::{Cancelled, Current, Expired, Unsure};
@@ -79,6 +79,33 @@ fn only_alerts_in_force_count_against_the_limit() {
         desk.issue_alert(START, Some(road.issued_s), None).unwrap();
     }
     assert_eq!(standings(&desk, START).iter().filter(|&&it| it == Current).count(), 1);
+}
+
+#[test]
+fn no_number_of_earlier_alerts_blocks_an_order_or_is_pushed_out_while_in_force() {
+    let (mut desk, mut ana) = (app(DESK, Default::default(), &[DESK]), app(2, Default::default(), &[DESK]));
+    let day = |text| warning(text).map(|it| Warning { lifetime_s: 86_400, ..it });
+    let mut all =
+        Vec::from_iter((0..20).map(|_| desk.issue_alert(START, None, day("Boil your water")).unwrap()));
+    for _ in 20..THREADS_EACH {
+        let road = desk.issue_alert(START, None, warning("A road is closed")).unwrap();
+        all.push(desk.issue_alert(START, Some(road.issued_s), None).unwrap());
+    }
+    hand(&mut ana, START, &Vec::from_iter(&all));
+    let now = START + HOUR;
+    desk.issue_alert(now, None, warning("Leave")).unwrap();
+    let all = Vec::from_iter(desk.alerts(now).map(|it| it.signed));
+    assert_eq!(hand(&mut ana, now, &Vec::from_iter(&all)), 1);
+    assert_eq!([&desk, &ana].map(|it| in_force(it, now).len()), [21; 2]);
+    assert_eq!(in_force(&ana, START + DAY + HOUR), [""; 0]);
+}
+
+#[test]
+fn while_a_key_is_over_its_allowance_its_latest_alert_is_offered_first() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let [.., order] = ["Boil your water", "A road is closed", "Leave"]
+        .map(|it| desk.issue_alert(now, None, warning(it)).unwrap());
+    assert_eq!(attach(&mut desk, now, 0, START).1[0].0, order);
 }
 
 #[test]
@@ -203,8 +230,8 @@ fn an_update_that_a_slow_device_issues_with_no_gateway_is_dated_anew_although_it
 }
 
 /// The app attaches at `START`, issues an alert with no gateway a day later, and attaches again a day after that, with its
-/// clock right. `lags` is how slow that was the first two times. Returns the date that is offered.
-fn date_after_correction(lags: [Duration; 2]) -> Instant {
+/// clock right. `lags` is how slow that was the first two times. Returns the app, its time, and what it offers.
+fn corrected(lags: [Duration; 2]) -> (Client, Instant, (Signed, Duration)) {
     let slow = |time: Instant, lag| Instant::ZERO + (time - Instant::ZERO).saturating_sub(lag);
     let (mut desk, now) = device(DESK, Default::default(), slow(START, lags[0]));
     attach(&mut desk, now, 0, START);
@@ -212,8 +239,16 @@ fn date_after_correction(lags: [Duration; 2]) -> Instant {
     desk.issue_alert(now, None, warning("Leave")).expect("a sound alert");
     desk.drive(now).expect("a sound store");
     let (mut desk, now) = device(DESK, desk.into_parts().1, START + 2 * DAY);
-    let (_, offers) = attach(&mut desk, now, 0, START + 2 * DAY);
-    Instant::ZERO + Duration::from_secs(offers[0].0.issued_s.into())
+    let (now, mut offers) = attach(&mut desk, now, 0, START + 2 * DAY);
+    (desk, now, offers.remove(0))
+}
+
+fn date_after_correction(lags: [Duration; 2]) -> Instant {
+    Instant::ZERO + Duration::from_secs(corrected(lags).2.0.issued_s.into())
+}
+
+fn is_asked(desk: &Client, now: Instant) -> bool {
+    desk.alerts(now).any(|it| it.is_in_question)
 }
 
 #[test]
@@ -233,29 +268,49 @@ fn an_alert_with_an_impossible_date_is_as_old_as_its_device_has_counted_unless_t
         attach(&mut desk, now, 0, START);
         let reset = Instant::ZERO + DAY;
         let (mut desk, now) = device(DESK, desk.into_parts().1, reset);
-        desk.set_boot(1);
+        let now = desk.set_boot(now, 1);
         desk.issue_alert(now, None, warning("Leave")).unwrap();
         desk.drive(now).unwrap();
         let reading = Now { wall: START + 2 * DAY, steady: Instant::ZERO + DAY };
         let (mut desk, now) = device_at(DESK, desk.into_parts().1, reading);
-        desk.set_boot(boot);
+        let now = desk.set_boot(now, boot);
         let (_, offers) = attach(&mut desk, now, 0, reading.wall);
         let issued = Instant::ZERO + Duration::from_secs(offers[0].0.issued_s.into());
         assert_eq!([reading.wall - issued, offers[0].1], [age; 2]);
+        assert_eq!(offers[0].0.alert().extras.is_time_unsure, boot == 2);
     }
 }
 
 /// On a phone, or after a boot.
 #[test]
-#[should_panic = "it sounds as new"]
-fn known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed() {
-    assert_eq!(date_after_correction([Duration::ZERO, 9 * DAY]), START + DAY, "it sounds as new");
+fn an_alert_with_an_impossible_date_says_that_its_time_is_unknown_until_its_alerter_stands_by_it() {
+    let (desk, _, (alert, _)) = corrected([Duration::ZERO, 9 * DAY]);
+    assert!(alert.alert().extras.is_time_unsure);
+    let (mut desk, now) = device(DESK, desk.into_parts().1, START + 2 * DAY);
+    assert!(is_asked(&desk, now));
+    let again = desk.issue_alert(now, Some(alert.line.begun_s), warning("Leave")).unwrap();
+    assert!(!again.alert().extras.is_time_unsure && !is_asked(&desk, now));
 }
 
 #[test]
-#[should_panic = "it ends early"]
-fn known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw() {
-    assert_eq!(date_after_correction([Duration::ZERO, 5 * HOUR]), START + DAY, "it ends early");
+fn an_alert_that_may_end_early_by_a_lag_that_no_gateway_saw_may_stand_until_its_alerter_dates_it_anew() {
+    let (mut desk, now, (alert, age)) = corrected([Duration::ZERO, 5 * HOUR]);
+    assert!(is_asked(&desk, now) && age < HOUR, "nodes would drop it");
+    let mut ana = app(2, Default::default(), &[DESK]);
+    assert_eq!(hand(&mut ana, START + 2 * DAY, &[&alert]), 0);
+    assert!(ana.alerts(START + 2 * DAY).all(|it| it.may_stand));
+    let again = desk.issue_alert(now, Some(alert.line.begun_s), warning("Leave")).unwrap();
+    assert_eq!((hand(&mut ana, START + 2 * DAY, &[&again]), is_asked(&desk, now)), (1, false));
+}
+
+#[test]
+fn an_alerter_whose_app_ran_all_the_while_is_asked_nothing() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    attach(&mut desk, now, 0, START);
+    let (mut desk, now) = device(DESK, desk.into_parts().1, Instant::ZERO + DAY);
+    desk.issue_alert(now, None, warning("Leave")).unwrap();
+    let (now, offers) = attach(&mut desk, now, 0, START + DAY);
+    assert!(!is_asked(&desk, now) && !offers[0].0.alert().extras.is_time_unsure);
 }
 
 #[test]
@@ -467,11 +522,44 @@ fn a_cancellation_that_is_dated_anew_twice_is_news_once() {
     );
 }
 
-/// A cure needs a neighbour's word on how long a restarted node was off.
+/// Nodes give that age through a restart too, if a neighbour has stayed up.
 #[test]
-#[should_panic(expected = "a live alert is listed as expired")]
-fn known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow() {
-    assert_ne!(standings_if_both_are_slow(None)[0], [Expired], "a live alert is listed as expired");
+fn a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    let mut ana = app(2, Default::default(), &[DESK]);
+    assert_eq!(hand(&mut ana, START + DAY, &[&alert]), 0);
+    assert_eq!(hand_aged(&mut ana, START + DAY, &alert, HOUR / 6), 1);
+    assert_eq!(standings(&ana, START + DAY), [Unsure]);
+}
+
+/// A replay looks the same, so it does not sound.
+#[test]
+fn a_live_alert_may_stand_for_its_lifetime_though_every_clock_near_its_issuer_is_slow() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    let may_stand = |ana: &Client, now| ana.alerts(now).all(|it| it.standing == Expired && it.may_stand);
+    let mut ana = app(2, Default::default(), &[DESK]);
+    assert_eq!(hand(&mut ana, START + DAY, &[&alert]), 0);
+    assert_eq!([HOUR / 2, HOUR].map(|it| may_stand(&ana, START + DAY + it)), [true, false]);
+
+    // One who had it in force has seen its date borne out.
+    let mut ben = app(3, Default::default(), &[DESK]);
+    hand(&mut ben, START + HOUR / 2, &[&alert]);
+    assert!(!may_stand(&ben, START + HOUR));
+}
+
+#[test]
+fn so_may_one_from_a_cap_file_unless_that_shows_its_signer_to_be_slow() {
+    for (sent, may_stand) in [(START, true), (START + HOUR / 2, false)] {
+        let (sent_s, references) = ((sent - Instant::ZERO).as_secs() as u32, Vec::new());
+        let (places, shapes, texts) = (None, None, Some([1; 8]));
+        let source = Source { name: [1; 6], references, sent_s, places, shapes, texts, early_blocks: 0 };
+        let extras = Extras { source: Some(source), ..Extras::default() };
+        let mut desk = app(DESK, Default::default(), &[DESK]);
+        let alert = desk.issue_alert_with(START, None, warning("Leave"), extras, None).unwrap();
+        let mut ana = app(2, Default::default(), &[DESK]);
+        assert_eq!(hand(&mut ana, START + DAY, &[&alert]), 0);
+        assert_eq!(Vec::from_iter(ana.alerts(START + DAY).map(|it| it.may_stand)), [may_stand]);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_alert::{Area, MOST_CURRENT, Signed, Warning, Wording};
+use harbor_alert::{Area, Signed, THREADS_EACH, Warning, Wording};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, ToApp, ToNode};
 use harbor_client::{AlertStanding, Client, Error, Event, Identity, MemoryStorage, Storage};
@@ -29,7 +29,13 @@ pub fn app(secret: u8, storage: MemoryStorage, alerters: &[u8]) -> Client {
 
 pub fn warning(text: &str) -> Option<Warning> {
     let wordings = vec![Wording { language: "en".into(), text: text.into() }];
-    Some(Warning { lifetime_s: 3600, is_test: false, area: Area::default(), wordings })
+    Some(Warning {
+        lifetime_s: 3600,
+        is_test: false,
+        area: Area::default(),
+        wordings,
+        details: Default::default(),
+    })
 }
 
 /// How many it shows.
@@ -92,7 +98,7 @@ fn an_alert_is_offered_until_it_ends_and_never_displaces_a_current_one() {
     let mut desk = app(DESK, desk.into_parts().1, &[DESK]);
     assert_eq!(offers(&mut desk, START), 1);
 
-    (1..MOST_CURRENT).for_each(|_| _ = desk.issue_alert(START, None, warning("More")).unwrap());
+    (1..THREADS_EACH).for_each(|_| _ = desk.issue_alert(START, None, warning("More")).unwrap());
     assert!(matches!(desk.issue_alert(START, None, warning("Too many")), Err(Error::TooManyAlerts)));
     desk.issue_alert(START + HOUR, None, warning("Later")).unwrap();
 }

@@ -54,7 +54,7 @@ fn what_is_written_after_an_unblock_is_shown_whatever_the_two_clocks_say() {
         world.flush();
         assert_eq!(
             shown(&world),
-            [if wrong_s == [-40, 0] { "after" } else { "(after)" }, "later"],
+            [if matches!(wrong_s, [-40 | -3600, 0]) { "after" } else { "(after)" }, "later"],
             "{wrong_s:?}"
         );
     }
@@ -333,28 +333,33 @@ fn a_radio_text_from_a_block_that_lay_on_the_readers_gateway_while_it_was_off_is
 }
 
 #[test]
-#[should_panic(expected = "it has no label")]
-fn known_issue_a_radio_text_from_the_end_of_a_block_that_lay_on_a_relay_that_was_off_is_labelled() {
+fn a_radio_text_from_the_end_of_a_block_that_lay_on_a_relay_that_was_off_is_labelled() {
     assert_eq!(shown_after_an_outage_by_radio(false), ["(during)", "after"], "it has no label");
 }
 
-fn written_on_a_slow_clock_after_a_block() -> (World, harbor_client::MessageId) {
+fn written_on_a_slow_clock_after_a_block(
+    class: Class,
+    has_restart: bool,
+) -> (World, harbor_client::MessageId) {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-3600, -3600);
     world.restart(A);
     set_trust(&mut world, Trust::Blocked);
     world.wait(secs(7200));
     set_trust(&mut world, Trust::Accepted);
-    let id = world.send(A, B, "after");
+    let id = world.send_as(A, B, class, "after", Draft::DEFAULT_LIFETIME);
+    world.air.iter_mut().filter(|_| has_restart).for_each(|parcel| parcel.counted_from = None);
     world.flush();
     (world, id)
 }
 
-/// Its recipient gets just what they do in the test above.
+/// A node on its way has restarted, so its recipient gets just what they would if it had lain there since the block.
 #[test]
 fn a_text_that_only_a_slow_clock_puts_in_a_block_is_labelled_and_confirmed_at_once() {
-    let (world, id) = written_on_a_slow_clock_after_a_block();
-    assert!(shown(&world) == ["(after)"] && world.is_delivered(A, id));
+    for class in [Class::Normal, Class::Emergency] {
+        let (world, id) = written_on_a_slow_clock_after_a_block(class, true);
+        assert!(shown(&world) == ["(after)"] && world.is_delivered(A, id));
+    }
 }
 
 #[test]
@@ -454,6 +459,7 @@ fn a_sender_whose_clock_was_put_right_unseen_loses_no_text() {
     (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
     world.restart(A);
     world.air.truncate(1);
+    world.air[0].counted_from = None;
     world.flush();
     assert_eq!(shown(&world), ["(after)"]);
 }
@@ -471,7 +477,10 @@ fn a_block_and_a_text_that_version_4_recorded_go_on() {
     world.wait(secs(1260));
     world.restore(B, phone, false);
     for envelope in envelopes {
-        world.hand(B, &Parcel { envelope, written, seen_at: None, again: false, sender: None });
+        world.hand(
+            B,
+            &Parcel { envelope, written, seen_at: None, again: false, sender: None, counted_from: None },
+        );
     }
     assert_eq!(shown(&world), ["(late)"]);
     for (wait, kept) in [(Draft::DEFAULT_LIFETIME - secs(1300), 1), (secs(60), 0)] {
@@ -481,15 +490,26 @@ fn a_block_and_a_text_that_version_4_recorded_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "it is shown")]
-fn known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away() {
-    let mut world = written_in_a_block(Class::Emergency, false);
-    world.calm(3);
-    assert!(shown(&world).is_empty(), "it is shown");
+fn a_slow_senders_text_from_after_a_block_is_not_folded() {
+    assert_eq!(
+        shown(&written_on_a_slow_clock_after_a_block(Class::Normal, false).0),
+        ["after"],
+        "it is folded"
+    );
 }
 
 #[test]
-#[should_panic(expected = "it is folded")]
-fn known_issue_a_slow_senders_text_from_after_a_block_is_not_folded() {
-    assert_eq!(shown(&written_on_a_slow_clock_after_a_block().0), ["after"], "it is folded");
+fn a_draft_that_lay_in_a_closed_app_for_the_last_minutes_of_a_block_is_labelled() {
+    let mut world = World::on_devices(0);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(60));
+    world.move_to(A, None);
+    world.send(A, B, "during");
+    world.now += secs(600);
+    set_trust(&mut world, Trust::Accepted);
+    world.now += secs(5);
+    world.at[A] = Some(HOME);
+    world.restart(A);
+    world.flush();
+    assert_eq!(shown(&world), ["(during)"]);
 }

@@ -225,7 +225,12 @@ fn the_caller_hears_each_mark_and_reply_once_through_restarts_and_repeats() {
     world.flush();
     let count = |who, is_it: fn(&CallEvent) -> bool| events(&world, who).filter(|event| is_it(event)).count();
     assert_eq!(count(A, |event| matches!(event, CallEvent::Reply { .. })), 2);
-    assert_eq!(count(NIGHT, |event| matches!(event, CallEvent::Replied(_))), 2);
+    assert_eq!(count(NIGHT, |event| matches!(event, CallEvent::Replied(it) if it.is_new)), 2);
+    assert_eq!(
+        count(NIGHT, |event| matches!(event, CallEvent::Replied(it) if !it.is_new)),
+        2,
+        "each is confirmed once"
+    );
     assert_eq!(count(DAY, |event| matches!(event, CallEvent::ReplyDelivered { .. })), 2);
     assert!(world.kept.is_empty() && events(&world, FAR).next().is_none());
 }
@@ -320,7 +325,13 @@ fn the_longest_words_and_name_leave_room_for_a_signature() {
         let noise = Vec::from_iter((0..199u32).map(|n| (n * n * 37 % 251) as u8));
         let words = Body::pack(Class::Emergency, &noise);
         let now = world.now;
-        world.apps[A].signed_call(now, CallDraft { words, name: "é".repeat(99), ..draft(1, "") }).unwrap();
+        world.apps[A]
+            .press(
+                now,
+                CallDraft { words, name: "é".repeat(99), ..draft(1, "") },
+                harbor_client::Press { is_signed: true, ..Default::default() },
+            )
+            .unwrap();
         world.pump(A);
         let call = world.take_one();
         let mut everywhere = Call::of(&call.envelope).unwrap();

@@ -53,6 +53,25 @@ fn parts_and_words_come_apart_again() {
 }
 
 #[test]
+fn words_and_known_parts_are_read_beside_a_part_that_the_app_does_not_know() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Depth(u16);
+    impl harbor_client::Tagged for Depth {
+        const TAG: u8 = 0x7F;
+    }
+
+    let unknown = Part::Tagged { tag: 0x7E, bytes: vec![0xFD; 200] };
+    let grown = Part::Tagged { tag: 0x7F, bytes: vec![9, 1, 2] };
+    let body = Body::pack(Class::Normal, b"dry here").with(Part::CheckIn(NEED)).with(grown).with(unknown);
+    assert_eq!(body.unpack().unwrap(), b"dry here");
+    assert_eq!((body.check_in(), body.find()), (Some(NEED), Some(Depth(9))));
+    assert_eq!(Body::wordless().with(Part::tagged(&Depth(9))).packed(), [0xFD, 0x7F, 1, 9]);
+
+    let cut_short = Body::pack(Class::Normal, b"dry").with(Part::Tagged { tag: 0x7F, bytes: vec![0x80] });
+    assert_eq!((cut_short.find::<Depth>(), cut_short.unpack().unwrap()), (None, b"dry".to_vec()));
+}
+
+#[test]
 fn only_the_last_of_many_is_sent_and_its_reader_sees_no_gap() {
     for has_texts_between in [false, true] {
         let (mut world, mut expected) = (World::friends(), Vec::new());

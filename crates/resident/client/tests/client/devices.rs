@@ -191,6 +191,7 @@ fn after_a_forgotten_lifes_note(machines: [Option<&'static [u8]>; 2]) -> World {
     world
 }
 
+/// With no name for its machine that is older than the restore, it gets just what a second device would send it.
 #[test]
 fn an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_mail() {
     let mut world = after_a_forgotten_lifes_note([None; 2]);
@@ -230,14 +231,4 @@ fn of_two_clones_of_a_machine_that_are_both_in_use_the_earlier_steps_back() {
     let [first, second] = &mut worlds;
     contend(first, second, true);
     assert_eq!(worlds.map(|world| world.apps[A].is_displaced()), [true, false]);
-}
-
-/// A browser has no name for its machine.
-#[test]
-#[should_panic(expected = "the only device has stepped back")]
-fn known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
-    assert!(
-        !after_a_forgotten_lifes_note([None; 2]).apps[A].is_displaced(),
-        "the only device has stepped back"
-    );
 }

@@ -18,6 +18,11 @@ fn after_a_loss(world: &mut World) -> Parcel {
     world.take_one()
 }
 
+/// The same, if a node on its way has restarted.
+fn after_a_loss_and_a_restart(world: &mut World) -> Parcel {
+    Parcel { counted_from: None, ..after_a_loss(world) }
+}
+
 fn is_awaited_despite_an_overstated_age(mut world: World, meanwhile: Lateness) {
     let mut next = after_a_loss(&mut world);
     next.written = Instant::ZERO + (next.written - Instant::ZERO).saturating_sub(71 * HOUR);
@@ -34,7 +39,7 @@ fn an_overstated_age_makes_no_gap_missing_early() {
     for outlook in [Outlook::Fast, BUSY] {
         let mut world = World::on_devices(0);
         world.outlook = outlook;
-        is_awaited_despite_an_overstated_age(world, Lateness::InTime);
+        is_awaited_despite_an_overstated_age(world, Lateness::Untimed);
     }
 }
 
@@ -51,14 +56,14 @@ fn a_date_makes_a_gap_overdue_and_only_the_apps_own_count_ends_it() {
         let wrong_s = -3600 * i64::from(slow_hours);
         (world.wrong_s[A], world.gateway_wrong_s) = (wrong_s, wrong_s);
         world.restart(A);
-        let next = after_a_loss(&mut world);
+        let next = after_a_loss_and_a_restart(&mut world);
         world.wait(outage_hours * HOUR);
         assert!(world.hand(B, &Parcel { written: world.now, ..next }));
         world.gateway_wrong_s = 0;
         world.restart(B);
         let (hours, presumed): (u32, _) = (slow_hours + outage_hours, Lateness::Presumed(OverdueBy::Date));
         for (wait_hours, lateness) in
-            [(71 - hours, Lateness::InTime), (2, presumed), (hours - 2, presumed), (2, Lateness::Ended)]
+            [(71 - hours, Lateness::Untimed), (2, presumed), (hours - 2, presumed), (2, Lateness::Ended)]
         {
             world.wait(wait_hours * HOUR);
             assert_eq!(world.lateness(B), lateness, "{slow_hours} {outage_hours}");
@@ -70,12 +75,12 @@ fn a_date_makes_a_gap_overdue_and_only_the_apps_own_count_ends_it() {
 #[test]
 fn a_date_that_is_over_a_lifetime_off_only_labels_a_gap() {
     for (wrong_s, label) in
-        [(-5 * 86_400, Lateness::Overdue(OverdueBy::Date)), (5 * 86_400, Lateness::InTime)]
+        [(-5 * 86_400, Lateness::Overdue(OverdueBy::Date)), (5 * 86_400, Lateness::Untimed)]
     {
         let mut world = World::on_devices(0);
         (world.wrong_s[A], world.gateway_wrong_s) = (wrong_s, wrong_s);
         world.restart(A);
-        let next = after_a_loss(&mut world);
+        let next = after_a_loss_and_a_restart(&mut world);
         assert!(world.hand(B, &next));
         world.wait(71 * HOUR);
         assert_eq!(world.lateness(B), label);
@@ -116,7 +121,7 @@ fn a_gap_is_overdue_on_time_after_an_outage_though_its_senders_clock_is_in_doubt
         world.wait(10 * HOUR);
         assert!(world.hand(B, &Parcel { written: world.now, ..next }));
         let overdue = Lateness::Overdue(OverdueBy::Date);
-        for (hours, lateness) in [(61, Lateness::InTime), (2, overdue), (8, overdue), (2, Lateness::Ended)] {
+        for (hours, lateness) in [(61, Lateness::Untimed), (2, overdue), (8, overdue), (2, Lateness::Ended)] {
             world.wait(hours * HOUR);
             assert_eq!(world.lateness(B), lateness, "{wrong_s}");
         }
@@ -171,7 +176,7 @@ fn a_gap_is_only_overdue_by_the_date_of_a_slow_sender_whose_gateway_has_a_neighb
     (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
     world.restart(A);
     world.hear_neighbours_clock(A);
-    let next = after_a_loss(&mut world);
+    let next = after_a_loss_and_a_restart(&mut world);
     assert!(world.hand(B, &next));
     for (hours, lateness) in [(60, Lateness::Overdue(OverdueBy::Date)), (13, Lateness::Ended)] {
         world.wait(hours * HOUR);
@@ -179,11 +184,20 @@ fn a_gap_is_only_overdue_by_the_date_of_a_slow_sender_whose_gateway_has_a_neighb
     }
 }
 
-/// No neighbour of that gateway has a later time.
+/// No neighbour of that gateway has a later time, but running nodes have counted the whole age.
 #[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
+fn a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
+    is_awaited_despite_a_slow_sender(Outlook::Fast);
+}
+
+#[test]
+fn a_slow_senders_date_is_overruled_by_the_count_of_radios() {
+    is_awaited_despite_a_slow_sender(BUSY);
+}
+
+fn is_awaited_despite_a_slow_sender(outlook: Outlook) {
     let mut world = World::on_devices(0);
+    world.outlook = outlook;
     (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
     world.restart(A);
     let next = after_a_loss(&mut world);
@@ -192,9 +206,9 @@ fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_m
     assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
 }
 
+/// The reader would get the same bytes from a sender who was less fast, after a shorter outage.
 #[test]
-#[should_panic(expected = "it is still said to be on its way")]
-fn known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast() {
+fn a_gap_that_no_date_or_whole_age_can_time_is_not_said_to_be_on_its_way() {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (6 * 3600, 5 * 3600);
     world.restart(A);
@@ -202,7 +216,9 @@ fn known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_he
     world.wait(10 * HOUR);
     assert!(world.hand(B, &Parcel { written: world.now, ..next }));
     world.wait(64 * HOUR);
-    assert_ne!(world.lateness(B), Lateness::InTime, "it is still said to be on its way");
+    assert_eq!(world.lateness(B), Lateness::Untimed);
+    world.wait(9 * HOUR);
+    assert_eq!(world.screen(B, A), ["-", "next"]);
 }
 
 #[test]
@@ -227,5 +243,36 @@ fn a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime()
         world.wait(10 * HOUR);
         let screen = world.screen(B, A);
         assert!(!screen.contains(&"-".into()), "it is missing early: {screen:?}, {order:?}");
+    }
+}
+
+#[test]
+fn a_gap_is_not_said_to_be_on_its_way_past_its_expiry_though_its_sender_and_her_gateway_are_fast() {
+    for (is_off, hours) in [(true, 10), (true, 2), (false, 10)] {
+        let mut world = World::on_devices(0);
+        (world.wrong_s[A], world.gateway_wrong_s) = (5 * 3600, 5 * 3600);
+        world.restart(A);
+        let next = after_a_loss(&mut world);
+        world.wait(hours * HOUR);
+        assert!(world.hand(B, &Parcel { written: if is_off { world.now } else { next.written }, ..next }));
+        world.wait((74 - hours) * HOUR);
+        assert_ne!(
+            world.lateness(B),
+            Lateness::InTime,
+            "it is still said to be on its way: {is_off} {hours}"
+        );
+    }
+}
+
+#[test]
+fn a_short_restart_on_the_way_leaves_a_gap_on_its_way() {
+    for outlook in [Outlook::Fast, BUSY] {
+        let mut world = World::on_devices(0);
+        world.outlook = outlook;
+        let next = after_a_loss(&mut world);
+        world.wait(HOUR);
+        assert!(world.hand(B, &Parcel { written: next.written + secs(120), ..next }));
+        world.wait(70 * HOUR);
+        assert_eq!(world.lateness(B), Lateness::InTime);
     }
 }

@@ -596,17 +596,32 @@ fn lists_agree_whatever_the_order_of_changes_restarts_and_deliveries() {
 /// She had denied a newcomer, and then heard of the addition only from someone whom she has blocked.
 #[test]
 fn no_member_stays_marked_as_unaware_because_she_has_blocked_another() {
-    for seed in [282, 890, 2088, 2291] {
+    for seed in (0..458).chain([890, 2088, 2291]) {
         assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");
     }
 }
 
+/// Only a word from his blocker could put his list right, and that would show him that her app runs.
 #[test]
-#[should_panic(expected = "seed 458")]
-fn known_issue_lists_agree_during_a_block_with_no_further_post() {
-    for seed in 0..3000 {
-        assert_eq!(after_random_changes(seed, true).pairs_apart(true), [], "seed {seed}");
+fn a_list_that_a_block_keeps_apart_is_never_confirmed_by_the_blocker_and_is_put_right_when_that_ends() {
+    let mut world = after_random_changes(458, true);
+    let apart = world.pairs_apart(true);
+    let blocked = Vec::from_iter(apart.iter().filter(|it| it.1 == A).map(|it| it.0));
+    assert!(!blocked.is_empty() && blocked.iter().all(|it| [B, D].contains(it)), "{apart:?}");
+    for who in blocked {
+        world.post(who, "last").unwrap();
+        world.calm(30);
+        let hers = world.history(who).iter().rev().find_map(|event| match event {
+            Event::Group(GroupEvent::Posted { copies, .. }) => {
+                copies.iter().find(|it| it.0 == world.card(A).key)
+            }
+            _ => None,
+        });
+        assert!(!world.is_delivered(who, hers.unwrap().1));
     }
+    [B, D].into_iter().for_each(|other| world.trust(A, other, Trust::Accepted).unwrap());
+    world.calm(30);
+    assert_eq!(world.pairs_apart(true), []);
 }
 
 #[test]
@@ -639,9 +654,9 @@ fn a_late_answer_brings_nobody_who_has_left_back_into_a_part_of_the_group() -> R
     Ok(())
 }
 
+/// His accomplice looks just like his mother, whom he added before he had heard of his removal.
 #[test]
-#[should_panic(expected = "he is back")]
-fn known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile() {
+fn a_removed_member_returns_through_someone_whom_he_adds_meanwhile_only_in_plain_view() {
     let mut world = World::with_group(4, 3);
     world.edit(A, &[], &[B]).unwrap();
     let removal = world.take_air();
@@ -651,12 +666,25 @@ fn known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanw
     world.calm(10);
     _ = world.edit(D, &[B], &[]);
     world.calm(10);
-    assert!(!world.listed(A).contains(&B), "he is back");
+    let [b, d] = [B, D].map(|who| world.card(who).key);
+    for who in [A, C] {
+        let changes = world.history(who).iter().filter_map(|event| match event {
+            Event::Group(GroupEvent::Changed { by, changes, .. }) => Some((*by, changes)),
+            _ => None,
+        });
+        let changes =
+            Vec::from_iter(changes.flat_map(|(by, all)| all.iter().map(move |it| (by, it.clone()))));
+        assert!(changes.iter().any(|it| it.1 == GroupChange::Added(d)), "{changes:?}");
+        assert_eq!(changes.last(), Some(&(Some(d), GroupChange::Added(b))));
+    }
+    world.edit(A, &[], &[B, D]).unwrap();
+    world.calm(10);
+    world.assert_members(&[A, C]);
 }
 
+/// She can't tell a change that he has told only her from one whose other copies are late.
 #[test]
-#[should_panic(expected = "he learns that she took it")]
-fn known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change() {
+fn a_blocked_member_learns_that_his_blocker_took_a_change_only_once_she_writes_to_the_group() {
     let mut world = World::with_group(4, 3);
     world.block(A, B).unwrap();
     world.claim(B, A, (D, 1));
@@ -664,7 +692,7 @@ fn known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change() {
     assert_eq!(world.listed(B), [A, B, C]);
     world.post(A, "hello").unwrap();
     world.calm(10);
-    assert_eq!(world.listed(B), [A, B, C], "he learns that she took it");
+    assert_eq!((world.listed(B), world.posts(B)), (vec![A, B, C, D], Vec::new()));
 }
 
 #[test]
@@ -787,5 +815,45 @@ fn a_restored_app_stays_in_a_group_whose_maker_was_blocked_after_she_joined() ->
     world.post(C, "hello")?;
     world.calm(10);
     assert_eq!(world.listed(C), [A, C]);
+    Ok(())
+}
+
+/// Only the blocker could put his list right. These are all the seeds below 3,000 in which she lists him, and they differ.
+#[test]
+fn a_blocked_member_is_told_of_everyone_whom_his_posts_miss() {
+    for (seed, who) in [(458, D), (893, B), (2634, B), (2929, B)] {
+        let world = after_random_changes(seed, true);
+        let claimants = world.family(who).unwrap().claimants;
+        let is_known = |it: &usize| {
+            world.listed(who).contains(it) || claimants.iter().any(|told| told.card == world.card(*it))
+        };
+        assert_eq!(Vec::from_iter((0..APPS).filter(is_known)), world.listed(A), "seed {seed}");
+    }
+}
+
+/// C adds D as B removes C. Nobody takes that, or only A does, who has blocked B.
+#[test]
+fn a_claim_to_be_a_member_is_shown_only_while_some_member_is_silent() -> Result<(), Error> {
+    for is_blocked in [true, false] {
+        let mut world = World::with_group(4, 3);
+        is_blocked.then(|| world.block(A, B)).transpose()?;
+        world.edit(B, &[], &[C])?;
+        let removal = world.take_air();
+        world.edit(C, &[D], &[])?;
+        let addition = world.take_air();
+        for air in if is_blocked { [addition, removal] } else { [removal, addition] } {
+            world.air.extend(air);
+            world.flush();
+        }
+        world.calm(30);
+        world.restart(B);
+        let claimants =
+            |world: &World| Vec::from_iter(world.family(B).unwrap().claimants.iter().map(|it| it.card));
+        assert_eq!(claimants(&world), Vec::from_iter(is_blocked.then(|| world.card(D))));
+        assert_eq!(world.listed(B), [A, B]);
+        world.trust(A, B, Trust::Accepted)?;
+        world.calm(30);
+        assert_eq!((claimants(&world), world.listed(B).contains(&D)), (Vec::new(), is_blocked));
+    }
     Ok(())
 }

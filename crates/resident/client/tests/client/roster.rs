@@ -288,9 +288,15 @@ fn a_roster_of_each_version_opens() {
     assert_eq!(Vec::from_iter(pieces.iter().map(|it| it[0])), [1, 2, 3]);
     for (piece, is_forgotten, is_shown) in [(0, true, true), (1, false, false), (2, false, false)] {
         let mut world = World::friends();
-        let backup = if is_forgotten { Phone::default() } else { world.backup(B) };
         world.wait(secs(5));
-        world.send(A, B, "discarded");
+        // The last piece names a text by its fingerprint, which follows from the key that version 5 sealed it with.
+        let (backup, [discarded, ..]) = crate::version_5::sample(&world);
+        let backup = if is_forgotten { Phone::default() } else { backup };
+        if piece == 2 {
+            world.air.push(discarded);
+        } else {
+            world.send(A, B, "discarded");
+        }
         world.deposits.insert(B, vec![pieces[piece].clone()]);
         world.restore(B, backup, true);
         world.flush();

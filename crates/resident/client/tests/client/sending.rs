@@ -60,7 +60,8 @@ fn any_bytes_up_to_the_limit_arrive_and_one_more_is_invalid() {
             world.pump(A);
             let parcel = world.take_air().into_iter().find(Parcel::is_message).unwrap();
             world.hand(B, &parcel);
-            let Some(Event::Shown { body, .. }) = world.history(B).last() else { panic!("nothing is shown") };
+            let last = world.history(B).iter().rfind(|it| !matches!(it, Event::Family(_)));
+            let Some(Event::Shown { body, .. }) = last else { panic!("nothing is shown") };
             assert!(body.class() == class && body.unpack().unwrap() == plain);
         }
     }
@@ -179,7 +180,7 @@ fn storage_that_is_foreign_newer_or_damaged_is_an_error() {
         Client::open(identity(who), phone, [0; 32], world.now).err()
     };
     assert!(matches!(open(B, 0, None), Some(Error::WrongIdentity)));
-    assert!(matches!(open(A, 0, Some(vec![6])), Some(Error::Version(6))));
+    assert!(matches!(open(A, 0, Some(vec![7])), Some(Error::Version(7))));
     for key in world.backup(A).keys().unwrap().into_iter().take(3) {
         let value = world.backup(A).get(key).unwrap().unwrap();
         for length in 0..value.len() {
@@ -225,7 +226,7 @@ fn a_saved_that_crosses_a_cancel_or_an_expiry_changes_nothing() {
             assert!(world.apps[A].cancel(world.now, id).unwrap());
         }
         world.wait(secs(30));
-        world.tell(A, harbor_bundle::app::ToApp::Saved(bundle));
+        world.tell(A, harbor_bundle::app::ToApp::Saved { id: bundle, machines: 2 });
         world.pump(A);
         assert_eq!(world.fate(A, id), [if is_cancelled { "cancelled" } else { "expired 1" }]);
     }
@@ -246,7 +247,7 @@ fn saved_files_go_up_again_only_if_the_node_lacks_them_and_behind_any_new_one() 
         let mut last = world.take_one().envelope.id();
         assert!(!saved.contains(&last));
         for next in saved.into_iter().filter(|_| is_wiped).map(Some).chain([None]) {
-            world.tell(A, harbor_bundle::app::ToApp::Saved(last));
+            world.tell(A, harbor_bundle::app::ToApp::Saved { id: last, machines: 2 });
             world.pump(A);
             assert!(world.take_air().iter().map(|parcel| parcel.envelope.id()).eq(next));
             last = next.unwrap_or(last);

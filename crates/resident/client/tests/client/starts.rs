@@ -307,10 +307,9 @@ fn every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_t
     }
 }
 
-/// Among so many lives, two are all but sure to choose one of a number's 65,536 keys.
+/// Among so many lives, two are all but sure to choose the same one of a number's 65,536 boughs.
 #[test]
-#[should_panic(expected = "does not open")]
-fn known_issue_the_texts_of_any_number_of_lives_open_without_their_sender() {
+fn the_texts_of_any_number_of_lives_open_without_their_sender() {
     let mut world = World::friends();
     let backup = world.backup(A);
     for life in 0..1500 {

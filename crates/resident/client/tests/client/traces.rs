@@ -1,7 +1,10 @@
 //! What a restored app says of the messages that its backup lacks.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use harbor_bundle::app::ToApp;
+use harbor_bundle::Class;
+use harbor_bundle::app::{ToApp, ToNode, URGENT_PAGES, list_page, may_list_any};
 use harbor_client::{Draft, Event, MessageId, Trust};
 use rand::{RngExt, SeedableRng};
 
@@ -43,6 +46,29 @@ fn a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
         let is_for_them = |it: &Event| matches!(it, Event::Forgotten { to: key, label, .. } if *key == world.card(to).key && *label != id);
         assert!(world.history(A).iter().any(is_for_them));
         assert_eq!(world.history(A).contains(&Event::WentBack), !is_told);
+    }
+}
+
+#[test]
+fn a_message_follows_the_page_that_lists_it_and_an_emergency_has_a_page_apart() {
+    for class in [Class::Normal, Class::Emergency] {
+        let mut world = World::friends();
+        world.write(A, B, class, b"help", Draft::DEFAULT_LIFETIME);
+        let (now, app, mut order) = (world.now, &mut world.apps[A], Vec::new());
+        for _ in 0..2 {
+            app.drive(now).unwrap();
+            while let Some(packet) = app.poll_packet() {
+                match packet {
+                    ToNode::Admit { request, .. } => {
+                        app.handle_packet(now, ToApp::Admitted { request }).unwrap()
+                    }
+                    ToNode::Deposit { sealed, .. } if may_list_any(&sealed) => order.push(list_page(&sealed)),
+                    ToNode::Submit(_) => order.push(None),
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(order, [Some(if class == Class::Normal { 0 } else { URGENT_PAGES.start }), None]);
     }
 }
 
@@ -138,15 +164,74 @@ fn just_those_that_never_came_are_reported_whatever_came_before_or_after_the_res
 }
 
 #[test]
-fn the_last_text_of_a_flood_is_reported_though_its_app_is_lost_at_once() {
+fn every_text_of_a_flood_is_reported_though_its_app_is_lost_at_once() {
     let mut world = World::friends();
     let backup = world.backup(A);
-    let last = *Vec::from_iter((0..300).map(|_| world.send(A, B, "text"))).last().unwrap();
+    let ids = BTreeSet::from_iter((0..1000).map(|_| world.send(A, B, "text")));
     let list_bytes = world.deposits[&A].iter().map(bytes::Bytes::len).max().unwrap();
     assert!(list_bytes < 6000, "{list_bytes}");
     world.restore(A, backup, true);
     world.wait(Draft::DEFAULT_LIFETIME);
-    assert!(reported(&world).contains(&last) && reported(&world).len() == 64);
+    assert_eq!(BTreeSet::from_iter(reported(&world)), ids);
+}
+
+#[test]
+fn every_text_of_a_flood_of_over_1024_is_reported() {
+    for count in [1024, 1025, 5000] {
+        let mut world = World::friends();
+        let backup = world.backup(A);
+        (0..count).for_each(|_| _ = world.send(A, B, "text"));
+        world.restore(A, backup, true);
+        world.wait(Draft::DEFAULT_LIFETIME * 2);
+        assert_eq!(reported(&world).len(), count, "some expire in silence");
+    }
+}
+
+#[test]
+fn old_texts_stay_listed_while_thousands_come_and_go_after_them() {
+    let mut world = World::strangers(3);
+    let (backup, mut lost) = (world.backup(A), BTreeSet::new());
+    for round in 0..3 {
+        lost.extend((0..70).map(|_| world.send(A, C, "lost")));
+        world.take_air();
+        for _ in 0..(1024 - 70) * usize::from(round < 2) {
+            world.send(A, B, "shown");
+            world.flush();
+        }
+    }
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert_eq!(BTreeSet::from_iter(reported(&world)), lost);
+}
+
+#[test]
+fn texts_of_many_lives_that_each_wrote_before_it_attached_are_all_reported() {
+    let mut world = World::friends();
+    let (backup, mut lost) = (world.backup(A), BTreeSet::new());
+    for _ in 0..8 {
+        world.move_to(A, None);
+        world.restore(A, backup.clone(), true);
+        world.move_to(A, None);
+        lost.extend((0..20).map(|_| world.send(A, B, "text")));
+        world.move_to(A, Some(HOME));
+        world.take_air();
+        world.wait(secs(1));
+    }
+    world.restore(A, backup, true);
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert_eq!(BTreeSet::from_iter(reported(&world)), lost);
+}
+
+#[test]
+fn receipts_that_come_after_a_restore_settle_a_list_of_many_pages() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    (0..200).for_each(|_| _ = world.send(A, B, "text"));
+    world.take_air().iter().for_each(|text| _ = world.hand(B, text));
+    world.restore(A, backup, true);
+    world.flush();
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert_eq!(reported(&world), []);
 }
 
 #[test]
@@ -189,18 +274,6 @@ fn a_spare_keeps_no_report_of_what_the_phone_saw_delivered() {
     world.restore(A, spare, false);
     world.wait(secs(600));
     assert_eq!(reported(&world), []);
-}
-
-/// A node of 0.5.0 lets go of earlier pieces only for one that replaces them all.
-#[test]
-fn the_whole_roster_is_left_again_before_the_lists_can_pile_up() {
-    let mut world = World::friends();
-    world.deposits.clear();
-    for _ in 0..64 {
-        world.send(A, B, "text");
-        world.wait(secs(60));
-    }
-    assert!(world.deposits[&A].iter().any(|it| it[0] == 1));
 }
 
 /// The app is lost as soon as the receipts of a flood have come.

@@ -25,6 +25,7 @@ pub fn load(mut world: World, sample: &[u8]) -> World {
     }
     world.air = Vec::from_iter(air.into_iter().map(|(envelope, written)| Parcel {
         sender: None,
+        counted_from: None,
         envelope,
         written,
         seen_at: None,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::app::{
     Attach, Bulletin, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode, Train,
 };
-use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, ResidentKey};
+use harbor_bundle::{BundleId, Class, Counting, Envelope, Instant, Kind, ResidentKey};
 use harbor_client::{
     Body, Card, Client, Draft, Event, Identity, Lateness, MemoryStorage, MessageId, Now, RecordKey, Storage,
     StorageError, Writes,
@@ -62,6 +62,8 @@ pub struct Parcel {
     pub again: bool,
     /// The app that submitted it, unless a sample has it.
     pub sender: Option<usize>,
+    /// Its age is whole while this is `written`. So a test that takes time off the age breaks that too.
+    pub counted_from: Option<Instant>,
 }
 
 pub struct World {
@@ -98,6 +100,8 @@ pub struct World {
     pub desks: crate::desks::Desks,
     last_answer: Option<bool>,
     last_id: u64,
+    /// The boot that an app is told of at its next start.
+    pub device_boot: Option<u64>,
     boots: u64,
 }
 
@@ -167,6 +171,7 @@ impl World {
             desks: Default::default(),
             last_answer: None,
             last_id: 0,
+            device_boot: None,
             boots,
         };
         world.apps = (0..count).map(|who| world.boot(who, Phone::default())).collect();
@@ -221,6 +226,10 @@ impl World {
     pub fn restore(&mut self, who: usize, phone: Phone, is_told: bool) {
         self.apps[who] = self.boot(who, phone);
         self.apps[who].set_machine(self.machine);
+        if let Some(boot) = self.device_boot {
+            let now = self.time(who);
+            self.apps[who].set_boot(now, boot);
+        }
         if let Some(plan) = self.plan.clone() {
             let now = self.time(who);
             self.apps[who].set_plan(now, plan).expect("memory doesn't fail");
@@ -280,8 +289,9 @@ impl World {
             ToNode::Submit(submit) => {
                 assert!(submit.envelope.is_within_limits());
                 let written = Instant::ZERO + ((self.now - Instant::ZERO) - submit.age);
-                let Submit { envelope, seen_at, again, train, .. } = submit;
-                let parcel = Parcel { envelope, written, seen_at, again, sender: Some(who) };
+                let Submit { request, envelope, seen_at, again, train, .. } = submit;
+                let counted_from = request.and(Some(written));
+                let parcel = Parcel { envelope, written, seen_at, again, sender: Some(who), counted_from };
                 self.trains.extend(train.filter(|train| !train.earlier.is_empty()).map(
                     |Train { sealed, .. }| Parcel {
                         envelope: Envelope { sealed, ..parcel.envelope },
@@ -293,17 +303,21 @@ impl World {
                     self.kept.insert(id, parcel.clone());
                 }
                 self.air.push(parcel);
-                return self.saves.then_some(ToApp::Saved(id));
+                return self.saves.then_some(ToApp::Saved { id, machines: 2 });
             }
-            ToNode::AskSaved(id) if self.kept.contains_key(&id) => return Some(ToApp::Saved(id)),
+            ToNode::AskSaved(id) if self.kept.contains_key(&id) => {
+                return Some(ToApp::Saved { id, machines: 2 });
+            }
             ToNode::AskSaved(id) => return Some(ToApp::Lacks(id)),
             ToNode::AskBacklog => return Some(ToApp::Backlog { unanswered: 0, waiting: 0 }),
             ToNode::AskWay(to) => return Some(ToApp::Way { to, outlook: self.outlook }),
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Deposit { sealed, replaces } => {
                 let held = self.deposits.entry(who).or_default();
-                let is_single = |piece: &Bytes| piece[0] == harbor_bundle::app::SINGLE_DEPOSIT;
-                held.retain(|old| is_single(old) != is_single(&sealed) || !(replaces || is_single(old)));
+                let page = harbor_bundle::app::list_page(&sealed);
+                held.retain(|old| {
+                    harbor_bundle::app::list_page(old) != page || !(replaces || page.is_some())
+                });
                 held.push(sealed);
             }
             ToNode::AskDesk => {
@@ -371,7 +385,9 @@ impl World {
 
     pub fn delivery(&self, parcel: &Parcel) -> ToApp {
         let (age, urgent) = (self.now - parcel.written, parcel.envelope.kind == Kind::Emergency);
-        ToApp::Deliver(Delivery { number: 1, envelope: parcel.envelope.clone(), age, urgent })
+        let counting =
+            if parcel.counted_from == Some(parcel.written) { Counting::Whole } else { Counting::Broken };
+        ToApp::Deliver(Delivery { number: 1, envelope: parcel.envelope.clone(), age, counting, urgent })
     }
 
     /// Whether the app took it.

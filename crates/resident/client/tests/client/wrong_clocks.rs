@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::{Class, Instant};
-use harbor_client::{Draft, Event, Lateness, OverdueBy};
+use harbor_client::{Draft, Event, Lateness, MessageId, OverdueBy};
 use harbor_region::{Plan, Region};
 
 use crate::world::*;
@@ -380,4 +380,63 @@ fn two_slow_clocks_that_a_neighbour_disputed_expire_nothing_when_they_are_put_ri
     assert_eq!(world.fate(A, id), ["accepted 1"]);
     world.wait(Draft::DEFAULT_LIFETIME + secs(60));
     assert_eq!(world.fate(A, id).last().map(String::as_str), Some("expired"));
+}
+
+#[test]
+fn an_app_that_has_missed_some_time_and_trusts_no_clock_says_so_until_a_gateway_has_counted_it() {
+    for (is_restored, wrong_s, lateness) in
+        [(true, 0, Lateness::Untimed), (false, -3600, Lateness::Untimed), (false, 0, Lateness::InTime)]
+    {
+        let mut world = World::on_devices(0);
+        world.send(A, B, "are you there?");
+        world.move_to(A, None);
+        (world.now, world.wrong_s[A]) = (world.now + secs(600), wrong_s);
+        world.restore(A, world.backup(A), is_restored);
+        assert_eq!(world.lateness(A), Lateness::InTime, "a gateway may be about to answer");
+        world.wait(secs(15));
+        assert_eq!(world.lateness(A), lateness);
+        world.move_to(A, Some(HOME));
+        assert_eq!(world.lateness(A), Lateness::InTime);
+    }
+}
+
+/// With no gateway, and put back to just after she wrote one text that a node has saved and one that none has.
+fn put_back_after(hours: u64, boot: u64, wrong_s: i64, is_told: bool) -> (World, [MessageId; 2]) {
+    let mut world = World::on_devices(0);
+    world.device_boot = Some(1);
+    world.restart(A);
+    let saved = world.send(A, B, "are you there?");
+    world.move_to(A, None);
+    let draft = world.send(A, C, "and you?");
+    let backup = world.backup(A);
+    (world.now, world.wrong_s[A]) = (world.now + secs(3600 * hours), wrong_s);
+    world.device_boot = Some(boot);
+    world.restore(A, backup, is_told);
+    world.wait(secs(15));
+    (world, [saved, draft])
+}
+
+#[test]
+fn an_app_that_is_put_back_within_one_boot_reports_an_expiry_on_time() {
+    for (boot, wrong_s) in [(1, 0), (1, -3600), (1, -400 * 86_400), (2, -3 * 3600)] {
+        let (mut world, [saved, _]) = put_back_after(71, boot, wrong_s, true);
+        assert_eq!(world.lateness(A), if boot == 1 { Lateness::InTime } else { Lateness::Untimed });
+        world.wait(secs(3600));
+        assert_eq!(world.fate(A, saved).contains(&"expired".into()), boot == 1, "{wrong_s}");
+    }
+}
+
+#[test]
+fn the_time_since_the_boot_ends_no_draft() {
+    let (mut world, [saved, draft]) = put_back_after(100, 1, 0, false);
+    assert!(world.fate(A, saved).contains(&"expired".into()));
+    world.move_to(A, Some(HOME));
+    world.flush();
+    assert!(world.is_delivered(A, draft));
+}
+
+/// Its wall clock is then ahead of what it has counted.
+#[test]
+fn a_virtual_machine_that_was_paused_still_cannot_time_a_message() {
+    assert_eq!(put_back_after(1, 1, 3600, true).0.lateness(A), Lateness::Untimed);
 }

@@ -27,7 +27,10 @@ pub struct Page(Server);
 impl Page {
     /// Port 0 takes any that is free.
     pub fn serve(folder: &Folder, port: u16) -> anyhow::Result<Self> {
-        let routes = Router::new().route("/socket", get(upgrade)).fallback(get(assets::serve));
+        let routes = Router::new()
+            .route("/socket", get(upgrade))
+            .merge(harbor_road_map::routes(&folder.road_map()))
+            .fallback(get(assets::serve));
         Server::start(port, |guard| routes.with_state((guard, folder.clone()))).map(Self)
     }
 

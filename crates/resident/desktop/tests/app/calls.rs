@@ -31,6 +31,7 @@ impl App {
             words: words.into(),
             with_name: true,
             position: None,
+            details: Default::default(),
         })
     }
 
@@ -50,7 +51,7 @@ impl App {
     }
 
     pub fn queue(&mut self, section: Section) -> Result<Vec<Conversation>> {
-        self.0.call(&Command::Queue { section, skip: 0 })
+        self.0.call(&Command::Queue { section, skip: 0, only: None })
     }
 }
 
@@ -64,6 +65,7 @@ fn a_call_carries_only_what_its_caller_allows_and_a_repeated_command_is_one_call
         words: words.into(),
         with_name,
         position,
+        details: Default::default(),
     };
     for _ in 0..2 {
         ana.0.call::<Message>(&call("fire", true, Some(Degrees { latitude, longitude })))?;

@@ -40,6 +40,7 @@ fn call(app: &mut App, words: &str) -> Result<Message> {
         words: words.into(),
         with_name: false,
         position: None,
+        details: Default::default(),
     })
 }
 

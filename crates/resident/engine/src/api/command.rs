@@ -25,12 +25,28 @@ pub enum Command {
     },
     /// The names of the nodes that can be a home.
     Homes,
+    /// Posts to the register of who is safe, looks someone up there, or takes either back.
+    ChangeRegister {
+        change: super::RegisterChange,
+    },
+    /// A [`super::RegisterView`].
+    ShowRegister,
+    /// Each [`super::MissingPerson`].
+    MissingPeople,
+    /// The [`super::SafeList`] in a volunteer's CSV file. It posts nothing.
+    ReadSafeList {
+        text: String,
+    },
     CreateIdentity {
         name: String,
         home: String,
         #[serde(default)]
         #[cfg_attr(test, ts(as = "Option<_>", optional))]
         is_walk_up: bool,
+    },
+    /// [`Base64`] or null, as the step says.
+    Passkey {
+        step: super::PasskeyStep,
     },
     /// Changes the name on the resident's own card.
     Rename {
@@ -79,6 +95,18 @@ pub enum Command {
     MarkAlertRead {
         id: String,
     },
+    /// The [`super::Notice`]s that are up, the nearest first.
+    Notices,
+    PostNotice {
+        draft: super::NoticeDraft,
+    },
+
+    /// Has gateways ring for this resident by ntfy's protocol, in the language with this code. Asking again gives the same secret.
+    Bell {
+        language: String,
+    },
+    /// The topic no longer rings for mail, at each gateway once the app has attached there.
+    StopBell,
 
     /// Keeps a draft or a setting for the page. An empty text removes it.
     SetMemo {
@@ -188,6 +216,13 @@ pub enum Command {
     Open {
         contact: String,
     },
+    /// The [`super::Conversation`] with an email address or a phone number, which is begun if need be.
+    OpenPostcards {
+        who: String,
+        /// Two letters. The office adds its own words to her postcards in this language too, if it knows it.
+        #[serde(default)]
+        language: String,
+    },
     /// The page of [`super::Message`]s before the one with this id, or the last page. Oldest first.
     Messages {
         contact: String,
@@ -236,15 +271,54 @@ pub enum Command {
         words: String,
         with_name: bool,
         position: Option<Degrees>,
+        #[serde(default)]
+        #[cfg_attr(test, ts(as = "Option<_>", optional))]
+        details: super::CallDetails,
     },
     /// Whether the resident's name goes ahead to the desks, which makes a call shorter.
     ShareName {
         is_shared: bool,
     },
-    /// A page of a desk's [`super::Conversation`]s, by when their oldest open call was written.
+    /// A page of a desk's [`super::Conversation`]s, by rank, and then by when their oldest open call was written.
     Queue {
         section: Section,
         skip: u32,
+        #[serde(default)]
+        #[cfg_attr(test, ts(optional = nullable))]
+        only: Option<super::Only>,
+    },
+    /// Gives these calls a rank, for every dispatcher to see. Their caller is not told.
+    RankCalls {
+        messages: Vec<i64>,
+        rank: super::Rank,
+    },
+    /// Gives a contact the open words and the place of this call's caller, as an emergency: the new [`super::Message`], with
+    /// `label` as in a send. The call's log then has that, and the crew's answers.
+    SendCrew {
+        message: i64,
+        crew: String,
+        label: Label,
+    },
+    /// Tells the dispatcher who gave this job that it is under way or done: the new [`super::Message`].
+    AnswerJob {
+        message: i64,
+        is_done: bool,
+        words: String,
+        label: Label,
+    },
+    /// Up to a thousand of a desk's open calls, or of all, as [`super::Message`]s whose ids are above `after`, in order of those.
+    Calls {
+        with_closed: bool,
+        after: i64,
+    },
+    /// A page of a desk's [`super::CallerLog`]s.
+    CallLog {
+        skip: u32,
+    },
+    /// Adds a note to a call, for every dispatcher to see. Its caller is not told.
+    NoteCall {
+        message: i64,
+        text: String,
     },
     /// Marks these calls, for every dispatcher and their caller to see. Without `take_over`, it marks none if
     /// another dispatcher has taken or closed any of them.

@@ -25,8 +25,50 @@ pub enum Item {
     Ask,
     /// Its sender's earlier calls for supplies are over. It is for someone who gets no check-in that says so.
     NeedEnded,
+    /// Says an emergency again, with its first date, for a reader who may have lost it. No command can send one.
+    EarlierEmergency,
     Position {
         at: Degrees,
+    },
+    /// Reports someone missing to a dispatcher, or closes that report. `who` is her phone number or email address.
+    Missing {
+        who: String,
+        name: String,
+        is_closed: bool,
+    },
+    /// Words for someone outside. `number` is random, and the same at each office that it goes to.
+    Postcard {
+        to: String,
+        name: String,
+        #[serde(default)]
+        language: String,
+        number: u64,
+        /// How long before this try it was written.
+        #[serde(default)]
+        age_s: u32,
+        /// These two are known only to its sender: the names of the offices that it has gone to, and their word.
+        #[serde(default)]
+        offices: Vec<String>,
+        #[serde(default)]
+        fate: Option<super::Fate>,
+    },
+    /// Reminds an office, which can't know whether it has been put back from a copy. It makes no line at its sender.
+    OpenPostcards {
+        name: String,
+        language: String,
+        postcards: Vec<super::OpenPostcard>,
+    },
+    /// An office's word on the postcard with this number. It makes no line of its own.
+    PostFate {
+        number: u64,
+        fate: super::Fate,
+    },
+    /// What an office passes in. Two with one number are shown once.
+    PostAnswer {
+        from: String,
+        number: u64,
+        /// A file, or the end of its words, has been left out.
+        is_partial: bool,
     },
     /// Somebody else's. The name is the sender's for them, and may be empty.
     Card {
@@ -71,8 +113,12 @@ pub struct Relative {
     pub emergency: Option<Message>,
     /// "I'm safe" is the latest that they are known to have written.
     pub is_safe: bool,
-    /// The app has been restored since their check-in, and its other device may have had a later word.
+    /// The app has gone back in time, and theirs has yet to restate all that stands.
     pub is_from_backup: bool,
+    /// The same, as a block has discarded a check-in or an emergency of theirs.
+    pub is_from_block: bool,
+    /// The app has gone back in time, so they may hold a call of the resident's that it has forgotten.
+    pub is_ours_from_backup: bool,
     /// The same of the resident's to them.
     pub our_check_in: Option<Message>,
     pub our_needs: Vec<Message>,
@@ -83,6 +129,6 @@ pub struct Relative {
     pub is_asking: bool,
     /// Nothing has come that they wrote in the last six hours.
     pub is_silent: bool,
-    /// They are of her family and silent, and she has no question on its way or from the last hour.
+    /// They are of her family and silent, or their row is in doubt, and she has no question on its way or from the last hour.
     pub is_worth_asking: bool,
 }

@@ -14,6 +14,8 @@ pub struct Group {
     /// Some word about the list is only on this device so far.
     pub is_unsaved: bool,
     pub members: Vec<Member>,
+    /// Those who say that they are members, which no member has confirmed. They get none of the resident's posts.
+    pub claimants: Vec<Member>,
 }
 
 /// Someone who is in a group or has written to it.
@@ -30,7 +32,7 @@ pub struct Member {
     /// The resident has given their name to another key, so this one gets none of her posts.
     pub is_replaced: bool,
     pub standing: Standing,
-    /// These two only in [`Group::members`]. No treaty of the resident's county reaches theirs.
+    /// These two only in a [`Group`]. No treaty of the resident's county reaches theirs.
     pub lacks_treaty: bool,
     pub card: Option<String>,
 }

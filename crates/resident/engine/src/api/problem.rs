@@ -65,6 +65,7 @@ impl From<harbor_client::Error> for Problem {
             | harbor_client::Error::Group(_)
             | harbor_client::Error::Alert(_) => Cause::Invalid,
             UnknownContact | UnknownAlert | UnknownCall => Cause::NotFound,
+            CallFull => Cause::Invalid,
             _ => Cause::Storage,
         };
         Self::new(cause, error)

@@ -8,6 +8,8 @@ use super::{Alert, Base64, Call, Degrees, Detour, Directions, Item, Party, Reach
 
 /// See [`Status::has_unopened_mail`].
 pub const UNOPENED_MEMO: &str = "unopened mail";
+/// See [`Status::may_lack_blocks`].
+pub const NO_ROSTER_MEMO: &str = "no roster";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
@@ -17,8 +19,13 @@ pub struct Status {
     pub me: Option<Me>,
     /// The nearest to the resident first.
     pub desks: Vec<Desk>,
+    /// Their keys.
+    #[serde(default)]
+    pub post_offices: Vec<String>,
     /// The plan has a desk that takes calls. With an older plan, send an emergency text to `desks`.
     pub can_call: bool,
+    /// This dispatcher is in another county, and has had a call that her plan is perhaps too old to open.
+    pub has_unopened_call: bool,
     /// The plan says where on Earth its grid is, so a call can carry a position.
     pub takes_positions: bool,
     /// The node that the app is attached to, or its county if that is another.
@@ -36,6 +43,8 @@ pub struct Status {
     pub detour: Option<Detour>,
     #[serde(default)]
     pub visits: Vec<Visit>,
+    #[serde(default)]
+    pub register: super::RegisterNews,
     /// What the network can do now, across the region.
     pub network: Reach,
     /// The same for the conversations that were opened last, by key.
@@ -50,9 +59,17 @@ pub struct Status {
     pub is_moved_out: bool,
     /// Some mail has come since a restore that did not open. It holds until the memo `unopened mail` is emptied.
     pub has_unopened_mail: bool,
+    /// No gateway has told the restored app whom its other device blocked. It holds until one does, or the memo
+    /// `no roster` is emptied.
+    pub may_lack_blocks: bool,
     pub attention: Attention,
     /// The newest first. Those that have ended stay for a day.
     pub alerts: Vec<Alert>,
+    /// The app is at a host, which has yet to bring all of its own county's alerts.
+    #[serde(default)]
+    pub awaits_alerts: bool,
+    #[serde(default)]
+    pub notices: super::NoticeBoard,
     /// The serial of the app's plan.
     pub plan: Option<u64>,
     /// That of the gateway's newest. It comes after the gateway's alerts.
@@ -251,6 +268,10 @@ pub struct Message {
     /// From its writing until it came here. It errs low.
     pub travelled_s: u32,
     pub is_emergency: bool,
+    /// While it is saved, how many machines were last known to have it: 1, or 2 for two or more. A post has the least of
+    /// its saved copies'. A change of this is no change of revision.
+    #[serde(default)]
+    pub machines: Option<u8>,
     /// An emergency of ours that is past an allowance, and travels as an ordinary text.
     pub is_demoted: bool,
     /// An emergency of theirs that is not yet dealt with. Dealing with it is no change of revision.
@@ -271,6 +292,12 @@ pub struct Message {
     pub call: Option<Call>,
     /// The dispatcher who wrote this reply to a call, unless it is ours.
     pub author: Option<String>,
+    /// For a colleague's reply, whether its caller's app is known to have it.
+    pub is_confirmed: Option<bool>,
+    /// For a reply to our call, the plan had dropped its dispatcher when it came. She may have written it before that.
+    pub is_by_former: bool,
+    /// A dispatcher has given it to a crew.
+    pub job: Option<super::Job>,
     /// Of any line in a group, whose key is then the `contact`.
     pub group: Option<super::GroupLine>,
 }
@@ -288,6 +315,8 @@ pub enum Overdue {
     Age,
     /// Its lifetime goes on, but nothing has been confirmed in 72 hours.
     Unconfirmed,
+    /// No clock says that it is overdue, but the app can't tell how long it has been.
+    Untimed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -382,4 +411,15 @@ pub struct Refusal {
     /// It was waiting when the app started. If that was from a copy, the app that was copied may have sent it.
     #[serde(default)]
     pub may_have_gone: bool,
+}
+
+/// What to give ntfy's app. Whoever has the topic can tell when mail waits for this resident.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Bell {
+    /// That of the gateway in reach.
+    pub server: String,
+    pub topic: String,
+    /// On Android, opening it subscribes.
+    pub link: String,
 }

@@ -1,12 +1,11 @@
 //! Showing alerts, and issuing them.
 
 use harbor_alert::Warning;
-use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 use harbor_client::{AlertStanding, KnownAlert};
 
 use super::{Engine, area};
-use crate::api::{Alert, AlertDraft, AlertState, Cause, Problem, Wording};
+use crate::api::{Alert, AlertDraft, AlertState, Cause, Flag, Problem, Wording};
 
 /// An alert that has ended is listed for this long after it would have expired.
 const LISTED_S: u64 = 86_400;
@@ -14,11 +13,6 @@ const LISTED_S: u64 = 86_400;
 const REPEAT_S: u64 = 60;
 
 impl Engine {
-    /// Call it after opening, if the steady clock counts from the device's boot, with a number that no other boot has.
-    pub fn set_boot(&mut self, boot: u64) {
-        self.client.iter_mut().for_each(|client| client.set_boot(boot));
-    }
-
     pub(super) fn issue_alert(&mut self, draft: AlertDraft) -> Result<Option<Alert>, Problem> {
         let (now, (client, _)) = (self.now, self.resident()?);
         let is_meant = |it: &KnownAlert| {
@@ -32,13 +26,14 @@ impl Engine {
     }
 
     pub(super) fn warning_of(&self, draft: AlertDraft) -> Result<Warning, Problem> {
-        let AlertDraft { wordings, lifetime_s, is_test, area, .. } = draft;
+        let AlertDraft { wordings, lifetime_s, is_test, area, details, .. } = draft;
         let area = area::resolve(self.viewer()?.1, &area)?;
         let tidy = |Wording { language, text }| harbor_alert::Wording {
             language: language.trim().into(),
             text: text.trim().into(),
         };
-        Ok(Warning { lifetime_s, is_test, area, wordings: wordings.into_iter().map(tidy).collect() })
+        let wordings = wordings.into_iter().map(tidy).collect();
+        Ok(Warning { lifetime_s, is_test, area, wordings, details: details.into() })
     }
 
     /// With no warning, it cancels the thread. A command that is repeated does nothing more.
@@ -48,10 +43,11 @@ impl Engine {
         warning: Option<Warning>,
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
-        let (wall_s, (client, _)) = ((self.reading.wall - Instant::ZERO).as_secs(), self.resident()?);
+        let (wall_s, (client, _)) = (u64::from(self.wall_s()), self.resident()?);
         // The app's own time stands still while it is closed, and the wall clock may have been set, so both must agree.
-        let is_same = |KnownAlert { signed, number, standing, age, .. }: &KnownAlert| {
+        let is_same = |KnownAlert { signed, number, standing, age, is_in_question, .. }: &KnownAlert| {
             signed.thread.key == client.card().key
+                && !is_in_question
                 && thread.is_none_or(|thread| thread == *number)
                 && wall_s.abs_diff(signed.issued_s.into()).max(age.as_secs()) < REPEAT_S
                 && *standing != AlertStanding::Expired
@@ -85,7 +81,7 @@ impl Engine {
         Ok(())
     }
 
-    /// The newest first. While the disk has failed, they are the last that were known.
+    /// Any that may stand although they have expired, and then the newest first. While the disk has failed, they are the last that were known.
     pub(super) fn alerts(&self) -> Vec<Alert> {
         // An alerter sees each line as it stands, under the number that it was issued with.
         let (mut shown, is_reader) =
@@ -97,14 +93,23 @@ impl Engine {
                 None => shown.push(alert),
             }
         }
-        self.describe_alerts(shown.into_iter())
+        let mut alerts = self.describe_alerts(shown.into_iter());
+        // To the rules for updates it is an alert like any other.
+        for alert in alerts
+            .iter_mut()
+            .filter(|it| it.state.is_in_force() && it.details.flags.contains(&Flag::AllClear))
+        {
+            alert.state = AlertState::AllClear;
+        }
+        alerts.sort_by_key(|alert| !alert.may_stand);
+        alerts
     }
 
     pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {
         let (Some(client), Some(region), Some(me)) = (&self.client, &self.region, self.me) else {
             return self.status.alerts.clone();
         };
-        let wall_s = (self.reading.wall - Instant::ZERO).as_secs();
+        let (wall_s, checked_s) = (u64::from(self.wall_s()), self.alerts_checked_s());
         let describe = |KnownAlert {
                             signed,
                             number,
@@ -115,7 +120,9 @@ impl Engine {
                             is_news,
                             is_read,
                             is_unsaved,
-                            ..
+                            stands,
+                            may_stand,
+                            is_in_question,
                         }| {
             let state = match standing {
                 AlertStanding::Current => AlertState::Current,
@@ -124,7 +131,7 @@ impl Engine {
                 AlertStanding::Cancelled => AlertState::Cancelled,
                 AlertStanding::Withdrawn => AlertState::Withdrawn,
             };
-            let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
+            let Warning { lifetime_s, is_test, area, wordings, details } = last_warning?;
             let expires_s = signed.alert().start_s().saturating_add(lifetime_s);
             let is_own = signed.thread.key == me.key;
             // No clock hides one that is young by its age, and the command that has just issued it looks for it here.
@@ -146,6 +153,13 @@ impl Engine {
                     .map(|it| Wording { language: it.language, text: it.text })
                     .collect(),
                 is_test,
+                details: details.into(),
+                stands_at: stands.into_iter().map(|node| region.node_name(node)).collect(),
+                checked_s: checked_s.map(|at_s| at_s.max(signed.issued_s.min(self.wall_s()))),
+                may_stand,
+                is_time_unsure: signed.alert().extras.is_time_unsure,
+                is_from_former_alerter: region.plan.alerter_left_s(&signed.thread.key.0).is_some(),
+                is_in_question,
                 nodes: nodes.map(|node| region.node_name(node)).collect(),
                 is_here,
                 is_news,

@@ -21,6 +21,8 @@ type Point = [f64; 2];
 pub(super) struct Zone {
     edges: Vec<[Point; 2]>,
     km: f64,
+    /// Each leaves out what is inside it, and not near its edge.
+    holes: Vec<Zone>,
 }
 
 pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem> {
@@ -55,11 +57,18 @@ pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<Nod
 }
 
 pub(super) fn zones(region: &Region, shapes: &[Shape], margin_km: f64) -> Result<Vec<Zone>, Problem> {
-    let points = |shape: &Shape| if let Shape::Polygon(corners) = shape { corners.len() } else { 1 };
     if shapes.iter().map(points).sum::<usize>() > MOST_POINTS {
         return Err(Problem::invalid(format_args!("an area may have at most {MOST_POINTS} points")));
     }
     shapes.iter().map(|shape| zone(region, shape, margin_km)).collect()
+}
+
+fn points(shape: &Shape) -> usize {
+    match shape {
+        Shape::Polygon(corners) => corners.len(),
+        Shape::Holed { outline, holes } => points(outline) + holes.iter().map(Vec::len).sum::<usize>(),
+        Shape::Near { .. } | Shape::Circle { .. } => 1,
+    }
 }
 
 pub(super) fn place(region: &Region, node: NodeId) -> Point {
@@ -74,11 +83,22 @@ fn zone(region: &Region, shape: &Shape, margin_km: f64) -> Result<Zone, Problem>
             "the plan doesn’t say where the region is on Earth, so name gateways instead",
         )),
     };
+    let polygon = |corners: &Vec<[f64; 2]>| {
+        Ok::<_, Problem>(Zone::new(&corners.iter().map(on_grid).collect::<Result<Vec<_>, _>>()?, margin_km))
+    };
     Ok(match shape {
         Shape::Near { node, km } => Zone::new(&[place(region, region.warnable_named(node)?)], km.max(0.0)),
         Shape::Circle { centre, km } => Zone::new(&[on_grid(centre)?], km + margin_km),
-        Shape::Polygon(corners) => {
-            Zone::new(&corners.iter().map(on_grid).collect::<Result<Vec<_>, _>>()?, margin_km)
+        Shape::Polygon(corners) => polygon(corners)?,
+        Shape::Holed { outline, holes } => {
+            let mut zone = zone(region, outline, margin_km)?;
+            for hole in holes.iter().map(polygon) {
+                // An outline may be an island in another's hole.
+                let hole = hole?;
+                let is_island = zone.edges.iter().all(|&[corner, _]| hole.surrounds(corner));
+                zone.holes.extend((!is_island || matches!(**outline, Shape::Circle { .. })).then_some(hole));
+            }
+            zone
         }
     })
 }
@@ -86,7 +106,7 @@ fn zone(region: &Region, shape: &Shape, margin_km: f64) -> Result<Zone, Problem>
 impl Zone {
     fn new(corners: &[Point], km: f64) -> Self {
         let ends = corners.iter().zip(corners.iter().cycle().skip(1));
-        Self { edges: ends.map(|(&from, &to)| [from, to]).collect(), km }
+        Self { edges: ends.map(|(&from, &to)| [from, to]).collect(), km, holes: Vec::new() }
     }
 
     /// The edges that bear on a point which is within `reach_km` north or south of `y`.
@@ -101,21 +121,31 @@ impl Zone {
     /// A zone that is quicker to ask, and the same for such points.
     #[cfg(feature = "cap")]
     pub fn band(&self, y: f64, reach_km: f64) -> Self {
-        Self { edges: self.level_with(y, reach_km).collect(), km: self.km }
+        let holes = self.holes.iter().map(|hole| hole.band(y, reach_km)).collect();
+        Self { edges: self.level_with(y, reach_km).collect(), km: self.km, holes }
     }
 
-    /// Inside by the even-odd rule, or near an edge.
-    pub fn contains(&self, [x, y]: Point) -> bool {
+    pub fn contains(&self, point: Point) -> bool {
+        (self.surrounds(point) || self.borders(point))
+            && !self.holes.iter().any(|hole| hole.surrounds(point) && !hole.borders(point))
+    }
+
+    /// By the even-odd rule.
+    fn surrounds(&self, [x, y]: Point) -> bool {
         let is_crossed = |&[[ax, ay], [bx, by]]: &[Point; 2]| {
             (ay > y) != (by > y) && x < ax + (y - ay) / (by - ay) * (bx - ax)
         };
+        self.level_with(y, 0.0).filter(is_crossed).count() % 2 == 1
+    }
+
+    fn borders(&self, [x, y]: Point) -> bool {
         let is_near = |[[ax, ay], [bx, by]]: [Point; 2]| {
             let (dx, dy) = (bx - ax, by - ay);
             let along = (((x - ax) * dx + (y - ay) * dy) / (dx * dx + dy * dy).max(f64::MIN_POSITIVE))
                 .clamp(0.0, 1.0);
             (ax + along * dx - x).powi(2) + (ay + along * dy - y).powi(2) <= self.km.powi(2)
         };
-        self.level_with(y, 0.0).filter(is_crossed).count() % 2 == 1 || self.level_with(y, 0.0).any(is_near)
+        self.level_with(y, 0.0).any(is_near)
     }
 }
 

@@ -1,15 +1,20 @@
 //! Both ends of a call: making one, and at a desk marking and answering it.
 
+mod crews;
+mod log;
+mod triage;
+
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CallDraft, CallId, Draft, MessageId, ShownCall};
+use harbor_client::{Body, CallDraft, CallId, Draft, MessageId, Press, ShownCall};
 use harbor_region::NodeId;
 
 use super::Engine;
 use super::sending::pack;
 use crate::api::{
-    Call, Cause, Content, Conversation, Degrees, Label, Mark, Message, Plot, Problem, Section, Stage, State,
+    Call, CallDetails, Cause, Content, Conversation, Degrees, Label, Mark, Message, Only, Plot, Problem,
+    Section, Stage, State,
 };
 use crate::store::Known;
 use crate::{party, places};
@@ -25,6 +30,19 @@ pub(super) enum Tells {
     Nothing,
     Name,
     NameAndKey,
+}
+
+/// A call's words, packed, and what else is said of them.
+pub(super) struct Words {
+    pub body: Body,
+    pub need: Option<crate::api::Need>,
+    pub age: Duration,
+}
+
+impl From<Body> for Words {
+    fn from(body: Body) -> Self {
+        Self { body, need: None, age: Duration::ZERO }
+    }
 }
 
 impl Engine {
@@ -84,9 +102,11 @@ impl Engine {
         words: &str,
         with_name: bool,
         position: Option<Degrees>,
+        CallDetails { need, age_s, .. }: CallDetails,
     ) -> Result<Option<Message>, Problem> {
         if self.store.message_labelled(label)?.is_none() {
-            let words = pack(&Content::Emergency(words.into()), false)?;
+            let body = pack(&Content::Emergency(words.into()), false)?;
+            let words = Words { body, need, age: Duration::from_secs(age_s.into()).min(CALLERS_MEMORY) };
             self.viewer()?;
             self.share_name(with_name)?;
             self.call_as(label, words, with_name, position)?;
@@ -104,13 +124,7 @@ impl Engine {
                 let with_name = self.shares_name != Some(false);
                 self.share_name(with_name)?;
                 let tells = if with_name { Tells::NameAndKey } else { Tells::Nothing };
-                self.place_call(
-                    label,
-                    (words, Duration::ZERO),
-                    tells,
-                    None,
-                    self.open_call_of_kind(with_name)?,
-                )?;
+                self.place_call(label, words.into(), tells, None, self.open_call_of_kind(with_name)?)?;
             }
             return Ok(Vec::from_iter(self.store.message_labelled(label)?));
         }
@@ -130,17 +144,7 @@ impl Engine {
     pub(super) fn call_as(
         &mut self,
         label: Label,
-        words: Body,
-        with_name: bool,
-        position: Option<Degrees>,
-    ) -> Result<(), Problem> {
-        self.call_with_age(label, (words, Duration::ZERO), with_name, position)
-    }
-
-    pub(super) fn call_with_age(
-        &mut self,
-        label: Label,
-        words: (Body, Duration),
+        words: Words,
         with_name: bool,
         position: Option<Degrees>,
     ) -> Result<(), Problem> {
@@ -156,7 +160,7 @@ impl Engine {
 
     /// They follow the latest call, unless that is over.
     pub(super) fn add_to_call(&mut self, label: Label, content: &Content) -> Result<(), Problem> {
-        let words = (short_words(content, false)?, Duration::ZERO);
+        let words = short_words(content, false)?.into();
         self.place_call(label, words, Tells::Name, None, self.open_call()?)
     }
 
@@ -173,7 +177,7 @@ impl Engine {
     pub(super) fn place_call(
         &mut self,
         label: Label,
-        (words, age): (Body, Duration),
+        Words { body: words, need, age }: Words,
         tells: Tells,
         position: Option<Degrees>,
         follows: Option<(Label, Call)>,
@@ -186,10 +190,11 @@ impl Engine {
         let position = position.and_then(|degrees| places::spot(&region.plan.region, degrees));
         let draft =
             CallDraft { id: label.into(), words, name, position, follows: follows.map(MessageId::from) };
-        match tells {
-            Tells::NameAndKey => client.signed_call(now, draft)?,
-            Tells::Name | Tells::Nothing => client.aged_call(now, draft, age)?,
-        }
+        client.press(
+            now,
+            draft,
+            Press { need: need.map(Into::into), age, is_signed: tells == Tells::NameAndKey },
+        )?;
         Ok(client.drive(now)?)
     }
 
@@ -233,8 +238,13 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn queue(&self, section: Section, skip: u32) -> Result<Vec<Conversation>, Problem> {
-        self.store.queue(section, skip)?.into_iter().map(|known| self.describe(known)).collect()
+    pub(super) fn queue(
+        &self,
+        section: Section,
+        only: Option<Only>,
+        skip: u32,
+    ) -> Result<Vec<Conversation>, Problem> {
+        self.store.queue(section, only, skip)?.into_iter().map(|known| self.describe(known)).collect()
     }
 
     /// `take_over` is the latest revision of marks that it may replace, if it may replace another's.
@@ -312,15 +322,10 @@ impl Engine {
         let Some(call) = self.store.call_id(id)?.filter(|_| is_dispatcher) else {
             return Ok(self.store.mark_alone(id, mark, me)?);
         };
-        let mark = match mark {
-            Mark::New => harbor_client::Mark::New,
-            Mark::Taken => harbor_client::Mark::Taken,
-            Mark::Closed => harbor_client::Mark::Closed,
-        };
         self.take_back_identity()?;
         self.retell(id, call)?;
         let (now, (client, _)) = (self.now, self.resident()?);
-        Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?)
+        Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark.into()) }?)
     }
 
     /// Only the history has the words of a call that an earlier release showed.
@@ -347,6 +352,9 @@ impl Engine {
             position: shown.position.map(places::spot_of),
             gateway: card.home,
             words,
+            need: None,
+            has_waited: false,
+            may_be_older: false,
             age: self.store.time_since(written_at_ms),
             is_walk_up,
             may_be_elsewhere: shown.may_be_elsewhere,
@@ -360,7 +368,8 @@ impl Engine {
         let map = &region.plan.region;
         let at_node = |node| map.nodes.get(NodeId(node).index()).map(|node| [node.x_km, node.y_km]);
         let gateways = region.homes().filter_map(|node| places::of_node(map, node)).collect();
-        Ok(Plot { gateways, callers: self.store.pins(at_node)? })
+        let origin = map.origin.map(|it| Degrees { latitude: it.latitude, longitude: it.longitude });
+        Ok(Plot { gateways, callers: self.store.pins(at_node)?, origin })
     }
 }
 

@@ -19,9 +19,14 @@ impl Engine {
             }
             Command::AddGateway { address } => self.add_gateway(&address).map(done),
             Command::Homes => answer(self.homes()?),
+            Command::ChangeRegister { change } => self.change_register(change).map(done),
+            Command::MissingPeople => answer(self.missing_people()?),
+            Command::ShowRegister => answer(self.show_register()?),
+            Command::ReadSafeList { text } => answer(super::register::read_list(&text)?),
             Command::CreateIdentity { name, home, is_walk_up } => {
                 self.create_identity(&name, &home, is_walk_up).map(done)
             }
+            Command::Passkey { step } => answer(self.use_passkey(step)?),
             Command::Rename { name } => self.rename(&name).map(done),
             Command::Backup { passphrase, with_files } => {
                 self.viewer()?;
@@ -45,6 +50,10 @@ impl Engine {
                 Err(Problem::invalid("only the app on a laptop reads CAP files"))
             }
             Command::MarkAlertRead { id } => self.mark_alert_read(&id).map(done),
+            Command::Notices => answer(self.list_notices()?),
+            Command::PostNotice { draft } => self.post_notice(draft).map(done),
+            Command::Bell { language } => answer(self.set_up_bell(&language)?),
+            Command::StopBell => self.stop_bell().map(done),
             Command::SetMemo { key, text } => store.set_memo(&key, &text).map(done),
             Command::Memos => answer(store.memos()?),
 
@@ -86,12 +95,14 @@ impl Engine {
                 let card = self.find(&contact)?;
                 self.recognize(card)?;
                 // A call goes to whichever desk answers, and a group is everywhere, so the region's line holds for those.
-                if !matches!(party::of(&card.key), Party::Dispatch | Party::Group) && self.network.watch(card)
+                if !matches!(party::of(&card.key), Party::Dispatch | Party::Group | Party::Outside)
+                    && self.network.watch(card)
                 {
                     self.ask_outlooks();
                 }
                 answer(self.describe(self.known(&contact)?)?)
             }
+            Command::OpenPostcards { who, language } => answer(self.open_postcards(&who, &language)?),
             Command::Messages { contact, before } => {
                 answer(store.messages(&self.find(&contact)?.key, before, PAGE_ROWS)?)
             }
@@ -117,14 +128,22 @@ impl Engine {
 
             Command::Send { contact, label, content } => answer(self.send(&contact, label, &content)?),
             Command::TextDesks { label, words } => answer(self.text_desks(label, &words)?),
-            Command::Call { label, words, with_name, position } => {
-                answer(self.call(label, &words, with_name, position)?)
+            Command::Call { label, words, with_name, position, details } => {
+                answer(self.call(label, &words, with_name, position, details)?)
             }
             Command::ShareName { is_shared } => self.share_name(is_shared).map(done),
-            Command::Queue { section, skip } => answer(self.queue(section, skip)?),
+            Command::Queue { section, skip, only } => answer(self.queue(section, only, skip)?),
+            Command::RankCalls { messages, rank } => self.rank_calls(&messages, rank).map(done),
+            Command::NoteCall { message, text } => self.note_call(message, &text).map(done),
             Command::MarkCalls { messages, mark, take_over, seen } => {
                 self.mark_calls(&messages, mark, take_over.then_some(seen.unwrap_or(i64::MAX))).map(done)
             }
+            Command::SendCrew { message, crew, label } => answer(self.send_crew(message, &crew, label)?),
+            Command::AnswerJob { message, is_done, words, label } => {
+                answer(self.answer_job(message, is_done, &words, label)?)
+            }
+            Command::Calls { with_closed, after } => answer(store.calls_after(after, with_closed)?),
+            Command::CallLog { skip } => answer(self.call_log(skip)?),
             Command::ShowCalls => self.show_calls().map(done),
             Command::Attend => self.attend().map(done),
             Command::Plot => answer(self.plot()?),

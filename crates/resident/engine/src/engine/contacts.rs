@@ -14,11 +14,16 @@ impl Engine {
     pub(super) fn find(&self, who: &str) -> Result<Card, Problem> {
         let (store, (_, region)) = (&self.store, self.viewer()?);
         let found = if let Some(key) = party::key(who) {
-            store.contact(&key)?.map(|known| known.card).or_else(|| region.desk(&key).map(|(_, card)| card))
+            store
+                .contact(&key)?
+                .map(|known| known.card)
+                .or_else(|| region.desk(&key).or(region.post_office(&key)).map(|(_, card)| card))
         } else if let Ok((_, card)) = card::parse_other(who, None) {
             Some(self.checked_card(card)?)
         } else {
-            self.find_named(who)?
+            let outside =
+                harbor_register::Address::to_dial(who).map(|it| store.contact(&party::outside(&it)));
+            self.find_named(who)?.or(outside.unwrap_or(Ok(None))?.map(|known| known.card))
         };
         found.ok_or_else(|| {
             Problem::new(Cause::NotFound, format_args!("{who:?} is not a contact, a desk or a valid card"))
@@ -159,19 +164,28 @@ impl Engine {
         client.add_contact(card, &name)?;
         client.hear_of_walk_up(&card.key, is_walk_up)?;
         // Whoever holds the old key now is no longer the person who was verified or accepted.
-        if let Some(holder) = holder {
+        if let Some(holder) = &holder {
             if holder.trust != Trust::Blocked {
                 client.set_trust(now, &holder.card.key, harbor_client::Trust::Stranger)?;
             }
             client.stop_all_posts_to(now, &holder.card.key)?;
         }
         client.drive(now)?;
+        // The roster has the names of her family, and a new key takes the old one's place in it.
+        if self.store.contact(&card.key)?.is_some_and(|it| it.is_family) {
+            let (client, _) = self.resident()?;
+            holder.iter().try_for_each(|old| client.choose_family(now, &old.card.key, false))?;
+            client.choose_family(now, &card.key, true)?;
+        }
         self.conversation(card)
     }
 
     pub(super) fn set_trust(&mut self, contact: &str, trust: Trust) -> Result<(), Problem> {
         let card = self.find(contact).or_else(|absent| self.fellow_member(contact)?.ok_or(absent))?;
         self.outdate_backup()?;
+        if party::of(&card.key) == Party::Outside {
+            return Ok(self.store.block_postcards(&card.key, trust == Trust::Blocked)?);
+        }
         if party::of(&card.key) == Party::Group && trust == Trust::Accepted {
             return Ok(self.store.note_used_name(&card.key, true)?);
         }

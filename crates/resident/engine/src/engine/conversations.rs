@@ -21,6 +21,16 @@ impl Engine {
     ) -> Result<Vec<Conversation>, Problem> {
         let (query, (me, region)) = (Query::new(search)?, self.viewer()?);
         let mut contacts = self.store.contacts(with_emergencies)?;
+        // What an office says is shown in other conversations.
+        let is_silent = |key| self.store.messages(key, None, 1).is_ok_and(|it| it.is_empty());
+        let silent = Vec::from_iter(
+            contacts
+                .iter()
+                .map(|it| &it.card.key)
+                .filter(|it| region.post_office(it).is_some() && is_silent(it))
+                .copied(),
+        );
+        contacts.retain(|known| !silent.contains(&known.card.key));
         if !query.is_empty() {
             for (_, desk) in region.desks().filter(|(_, desk)| desk.key != me.key) {
                 contacts.extend(self.store.contact(&desk.key)?.is_none().then(|| Known::unmet(desk)));
@@ -28,7 +38,7 @@ impl Engine {
             let key_start = search.trim().to_lowercase();
             contacts.retain(|known| {
                 let desk = region.desk(&known.card.key).map_or("", |(name, _)| name);
-                query.finds(&format!("{} {desk}", name_of(known, region)))
+                query.finds_in_name(&format!("{} {desk}", name_of(known, region)))
                     || key_start.len() >= 2 * NICKNAME_BYTES
                         && hex::encode(known.card.key.0).starts_with(&key_start)
             });
@@ -65,9 +75,12 @@ impl Engine {
             consent: self.consent(&known)?,
             key: hex::encode(card.key.0),
             name: name_of(&known, region),
-            is_named: is_desk || known.given_name.is_some() || !known.name.is_empty(),
+            is_named: is_desk
+                || region.post_office(&card.key).is_some()
+                || known.given_name.is_some()
+                || !known.name.is_empty(),
             card: if_person(region.print(card, known.is_walk_up).to_string()),
-            home: if matches!(party, Party::Dispatch | Party::Group) {
+            home: if matches!(party, Party::Dispatch | Party::Group | Party::Outside) {
                 String::new()
             } else {
                 region.node_name(card.home)
@@ -93,7 +106,7 @@ impl Engine {
 }
 
 fn name_of(known: &Known, region: &Region) -> String {
-    match (region.desk(&known.card.key), &known.former_name) {
+    match (region.desk(&known.card.key).or(region.post_office(&known.card.key)), &known.former_name) {
         _ if !known.name.is_empty() => known.name.clone(),
         _ if let Some(given) = &known.given_name => given.clone(),
         (Some((desk, _)), _) => desk.to_owned(),

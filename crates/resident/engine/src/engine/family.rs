@@ -3,28 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_client::{MessageId, Role};
+use harbor_client::MessageId;
 
 use super::Engine;
 use super::sending::pack;
 use crate::api::{Content, Item, Label, Message, PAGE_ROWS, Party, Problem, Relative, State};
 use crate::party;
-use crate::store::{Known, Tidings};
+use crate::store::Known;
 
 /// An older word may be from before the storm.
 const SILENCE: Duration = Duration::from_secs(6 * 3600);
 /// Asking again sooner would only take the air that the answers need.
 const ASKING_PAUSE: Duration = Duration::from_secs(3600);
-
-/// What goes with the first check-in to a restored reader, who may have lost a need or the end of one.
-#[derive(Default)]
-struct Restatement {
-    ends_needs: bool,
-    /// These are then said again.
-    needs: Vec<Message>,
-    /// After that, the reader has all that stands.
-    is_whole: bool,
-}
 
 impl Engine {
     pub(super) fn set_family(&mut self, contact: &str, is_family: bool) -> Result<(), Problem> {
@@ -33,7 +23,9 @@ impl Engine {
             return Err(Problem::invalid("only a person can be of your family"));
         }
         self.keep_contact(&known)?;
-        Ok(self.store.set_family(&known.card.key, is_family)?)
+        self.store.set_family(&known.card.key, is_family)?;
+        let now = self.now;
+        Ok(self.resident()?.0.choose_family(now, &known.card.key, is_family)?)
     }
 
     pub(super) fn family(&self) -> Result<Vec<Relative>, Problem> {
@@ -45,7 +37,7 @@ impl Engine {
         let (store, tidings) = (&self.store, self.store.tidings(&known.card.key)?);
         let (theirs, ours) = (&tidings.theirs, &tidings.written);
         // Whoever holds a key that she has replaced is owed nothing.
-        let has_our_need = !ours.needs.is_empty() && known.former_name.is_none();
+        let has_our_need = !ours.needs.standing.is_empty() && known.former_name.is_none();
         if !(known.is_family || has_our_need || theirs.check_in.or(theirs.ask).is_some()) {
             return Ok(None);
         }
@@ -71,68 +63,29 @@ impl Engine {
             heard.as_ref().and_then(|it| it.item.as_ref()),
             Some(Item::CheckIn { needs_supplies: false, .. })
         );
+        let doubts = store.doubts(&known.card.key)?;
+        let has_later_word = tidings.hidden.is_some() || theirs.latest <= doubts.discarded_after;
+        let (needs, our_needs) = (lines(&theirs.needs.lines())?, lines(&ours.needs.lines())?);
+        let emergency = line(theirs.emergencies.lines().pop())?;
         Ok(Some(Relative {
             check_in,
-            needs: lines(&theirs.needs)?,
-            need: line(theirs.needs.last().copied())?,
-            emergency: line(theirs.emergency)?,
-            is_safe: says_safe && tidings.hidden.is_none() && !known.is_from_backup,
+            need: needs.last().cloned(),
+            needs,
+            emergency: emergency.map(|it| Message { is_emergency: true, ..it }),
+            is_safe: says_safe && !has_later_word && doubts.ours.is_none(),
+            is_from_block: doubts.is_from_block,
+            is_ours_from_backup: doubts.may_have_forgotten(&tidings),
             is_from_backup: known.is_from_backup,
             our_check_in: line(ours.check_in)?,
-            our_needs: lines(&ours.needs)?,
-            our_need: line(ours.needs.last().copied())?,
+            our_need: our_needs.last().cloned(),
+            our_needs,
             is_asking: theirs.ask > tidings.under_way.check_in,
-            is_worth_asking: known.is_family && is_silent && !awaits_answer,
+            is_worth_asking: (known.is_family && is_silent || doubts.ours.is_some()) && !awaits_answer,
             conversation: self.describe(known)?,
             heard,
             asked,
             is_silent,
         }))
-    }
-
-    /// A check-in and the restatement that goes with it share a commit, so no need is ended without its repeat.
-    pub(super) fn check_in(
-        &mut self,
-        (contact, to): (&str, &Known),
-        label: Label,
-        (item, words): (&Item, &str),
-    ) -> Result<(), Problem> {
-        let Restatement { ends_needs, needs, is_whole } =
-            if item.ends_needs() { Restatement::default() } else { self.restatement_for(to)? };
-        let mut all = Vec::from_iter(needs.into_iter().filter_map(repeat_of_need));
-        all.push((label, item.clone(), words.to_owned()));
-        if let (_, Item::CheckIn { replaces_need, .. }, _) = &mut all[0] {
-            *replaces_need |= ends_needs;
-        }
-        let role = if is_whole { Role::Whole } else { Role::Plain };
-        all.into_iter().try_for_each(|(its_label, item, words)| {
-            let role = if its_label == label { role } else { Role::Repeat };
-            self.write(contact, to, its_label, &Content::Item { item, words }, role)
-        })
-    }
-
-    fn restatement_for(&self, to: &Known) -> Result<Restatement, Problem> {
-        let (store, key) = (&self.store, &to.card.key);
-        let lost_up_to @ Some(_) = store.restored_after(key)? else { return Ok(Restatement::default()) };
-        let Tidings { written, under_way, delivered, .. } = store.tidings(key)?;
-        if delivered.check_in > lost_up_to || under_way.end_of_needs > lost_up_to {
-            return Ok(Restatement { is_whole: delivered.check_in <= lost_up_to, ..Restatement::default() });
-        }
-        let end = under_way.end_of_needs.map_or(Ok(None), |id| store.tiding(id))?;
-        let mut needs: Vec<Message> =
-            written.needs.iter().filter_map(|&id| store.tiding(id).transpose()).collect::<Result<_, _>>()?;
-        let (has_had_needs, went_back_after) = (end.is_some() || !needs.is_empty(), store.went_back_after()?);
-        needs.retain(|it| !matches!(it.state, State::Cancelled | State::Replaced));
-        let husks = store.husks(key)?;
-        let has_all_words = needs.extract_if(.., |it| husks.contains(&it.id)).count() == 0;
-        if has_all_words && (went_back_after.is_none() || end.map(|it| it.id) > went_back_after) {
-            return Ok(Restatement { ends_needs: has_had_needs, needs, is_whole: true });
-        }
-        // The reader may know more than we do: words that we have erased, or what our own restore has undone.
-        needs.retain(|it| {
-            it.state == State::Delivered && Some(it.id) > went_back_after && under_way.check_in <= lost_up_to
-        });
-        Ok(Restatement { ends_needs: false, needs, is_whole: !has_had_needs })
     }
 
     /// Those that it replaced go again, unless she has erased them.
@@ -147,12 +100,6 @@ impl Engine {
         let now = self.now;
         Ok(self.resident()?.0.cancel_check_in(now, label.into(), |id| bodies.get(&id).cloned())?)
     }
-}
-
-fn repeat_of_need(line: Message) -> Option<(Label, Item, String)> {
-    let Item::CheckIn { needs_supplies: true, people, .. } = line.item? else { return None };
-    let item = Item::CheckIn { needs_supplies: true, people, replaces_need: false, repeats: None };
-    Some((Label::random(), item, line.text.unwrap_or_default()))
 }
 
 fn is_person(known: &Known) -> bool {

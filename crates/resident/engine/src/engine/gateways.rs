@@ -15,6 +15,10 @@ use crate::link::{Book, Connectivity};
 const BOOK_KEY: &str = "gateways.1";
 
 impl Engine {
+    pub(crate) fn has_unsaved_emergency(&self) -> bool {
+        self.client.as_ref().is_some_and(harbor_client::Client::has_unsaved_emergency)
+    }
+
     /// `None` while there is no client to attach.
     pub(crate) fn bearings(&self) -> Option<(&Arc<Plan>, NodeId, &Book)> {
         let client = self.client.as_ref().filter(|client| !client.is_displaced())?;

@@ -113,7 +113,7 @@ impl Engine {
     pub(super) fn describe_group(&self, key: &ResidentKey) -> Result<Option<Group>, Problem> {
         let Some(id) = party::group_id(key) else { return Ok(None) };
         let (mut group, region) = (self.store.group(key)?, self.viewer()?.1);
-        for member in &mut group.members {
+        for member in group.members.iter_mut().chain(&mut group.claimants) {
             let card = key_of(member).zip(self.store.home_of_member(key, member)?);
             member.lacks_treaty =
                 card.is_some_and(|(_, home)| home.is_abroad() && region.county_of(home).is_none());

@@ -12,6 +12,7 @@ use harbor_bundle::app::{Bulletin, MAILED_DEPOSIT, ToApp};
 use harbor_bundle::{Call, Instant, Kind};
 
 use super::Engine;
+use super::afar::Followed;
 use super::collecting::Collection;
 use crate::api::{PLAN_WAIT, Problem};
 
@@ -34,6 +35,9 @@ pub(super) struct Held {
     /// CAP files are applied to these once the gateway has given them all.
     has_new_alerts: bool,
     pub collection: Collection,
+    pub followed: Followed,
+    pub has_told_bell: bool,
+    pub notices: super::notices::Exchange,
 }
 
 impl Held {
@@ -77,6 +81,9 @@ impl Engine {
 
     /// Gives a packet to the client, now or when its time has come.
     pub(super) fn pass_to_client(&mut self, packet: ToApp) -> Result<(), Problem> {
+        if matches!(&packet, ToApp::Bulletin(bulletin) if self.hear_of_notices(bulletin)) {
+            return Ok(());
+        }
         // It may have to outbid a note of the lost device before it is attached, which takes a second proof.
         if matches!(packet, ToApp::Attached | ToApp::LaterNote(_) | ToApp::WordOfNote { .. })
             && self.client.as_ref().is_some_and(|client| client.is_taking_over())
@@ -92,13 +99,16 @@ impl Engine {
                 self.held.answers_since_text = self.held.answers_since_text.saturating_add(1);
                 self.hear_backlog(unanswered, waiting);
             }
+            ToApp::Leave(_) => self.held.packets.retain(|it| !matches!(it, ToApp::Leave(_))),
             ToApp::Deliver(delivery) if delivery.envelope.kind != Kind::Bulk => {
                 self.held.answers_since_text = 0
             }
             _ => {}
         }
         self.held.has_new_alerts |= matches!(packet, ToApp::Bulletin(Bulletin::Alert { .. }));
-        if self.must_hold(&packet) {
+        if let ToApp::Bulletin(Bulletin::Afar(county, word)) = packet {
+            self.held.followed.hear(county, word);
+        } else if self.must_hold(&packet) {
             self.held.packets.push(packet);
         } else if let Some(client) = &mut self.client {
             client.handle_packet(self.now, packet)?;
@@ -129,6 +139,7 @@ impl Engine {
         let awaits_plan = self.held.awaits_plan();
         match packet {
             ToApp::Desk { .. } | ToApp::Calls(_) => awaits_plan,
+            ToApp::Leave(Some(_)) => self.held.awaits_mail_until.or(self.held.awaits_roster_until).is_some(),
             &ToApp::Admitted { request } => {
                 let is_urgent = || self.client.as_ref().is_some_and(|client| client.has_unsealed_emergency());
                 self.held.awaits_mail_until.is_some() && self.has_unsealed_post(Some(request))

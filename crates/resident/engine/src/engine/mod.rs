@@ -1,8 +1,10 @@
 //! Owns the client and the store. After each batch of inputs it commits, and only then has packets for
 //! the link and a new status.
 
+mod afar;
 mod alerts;
 mod area;
+mod bell;
 mod calls;
 #[cfg(feature = "cap")]
 mod cap;
@@ -16,8 +18,13 @@ mod groups;
 mod held;
 mod left;
 mod network;
+mod notices;
+mod passkey;
 mod plans;
+mod post;
 mod region;
+mod register;
+mod restating;
 mod room;
 mod sending;
 mod setup;
@@ -82,6 +89,12 @@ pub struct Engine {
     orders: VecDeque<Order>,
     network: Network,
     held: held::Held,
+    register: register::Exchange,
+    /// Since when a gateway has had the chance to bring a post office's word.
+    post_link_since: Option<Instant>,
+    /// `None` until it has been read from the store.
+    checked: Option<afar::Checked>,
+    notices: notices::Notices,
     shows_calls: bool,
     /// The store's revision when a person was last at this desk.
     attended_revision: i64,
@@ -93,6 +106,7 @@ pub struct Engine {
     status: Status,
     book: Book,
     machine: Option<Vec<u8>>,
+    boot: Option<u64>,
 }
 
 impl Engine {
@@ -118,10 +132,15 @@ impl Engine {
             orders: VecDeque::new(),
             network: Network::default(),
             held: held::Held::default(),
+            register: register::Exchange::default(),
+            post_link_since: None,
+            checked: None,
+            notices: notices::Notices::default(),
             shows_calls: true,
             attended_revision: 0,
             handover: None,
             machine: None,
+            boot: None,
             reading: now,
             now: now.wall,
             next_tick: now.steady,
@@ -225,6 +244,8 @@ impl Engine {
             self.load()?;
         }
         self.review_left_mail();
+        self.review_register();
+        self.review_postcards();
         self.ask_outlooks();
         self.review_later_words()
     }
@@ -286,6 +307,7 @@ impl Engine {
             {
                 self.status.is_published = Some(false)
             }
+            Traffic::Packet(ToApp::Register(packet)) => self.hear_register(&packet),
             Traffic::Packet(packet) => self.pass_to_client(packet)?,
             Traffic::Progress { percent } => {
                 self.handover = self.store.first_waiting_file()?.map(|message| Handover { message, percent });
@@ -317,6 +339,7 @@ impl Engine {
             client.set_device_full(self.store.room() == Room::OnlyEmergencies);
             client.drive(self.now)?;
         }
+        self.log_crews_answers()?;
         let mut has_attached = false;
         if let Some(client) = &mut self.client {
             while let Some(packet) = client.poll_packet() {
@@ -335,6 +358,7 @@ impl Engine {
         }
         if has_attached {
             self.ask_for_plan();
+            self.put_all_rows();
             self.ask_outlooks();
             return self.drive();
         }
@@ -343,28 +367,35 @@ impl Engine {
         {
             self.handover = None;
         }
+        self.note_alerts_checked();
+        self.drive_notices();
+        self.drive_bell();
         self.publish()
     }
 
     /// The status is brought up to date even if the store can't be read.
     fn publish(&mut self) -> Result<(), Problem> {
+        let has_memo = |key| self.store.memos_from(key).is_ok_and(|it| !it.is_empty());
         let mut status = Status {
             room: self.store.room(),
-            has_unopened_mail: self
-                .store
-                .memos_from(crate::api::UNOPENED_MEMO)
-                .is_ok_and(|it| !it.is_empty()),
+            has_unopened_mail: has_memo(crate::api::UNOPENED_MEMO),
+            may_lack_blocks: has_memo(crate::api::NO_ROSTER_MEMO),
             leaves_emergencies: !self.store.admits_emergencies(),
             is_moved_out: self.is_moved_out,
             handover: self.handover,
             alerts: self.alerts(),
+            awaits_alerts: self.is_at_host() && !self.held.followed.is_whole,
+            notices: self.notice_board(),
             failure: self.failure.as_ref().map(Problem::to_string),
             ..self.status.clone()
         };
         if let Some(region) = &self.region {
             status.region = Some(region.name().to_owned());
             status.plan = Some(region.plan.serial);
+            status.post_offices =
+                region.plan.region.post_offices.iter().map(|it| hex::encode(it.key)).collect();
             status.can_call = region.plan.call_key().is_some();
+            status.has_unopened_call = self.client.as_ref().is_some_and(|it| it.has_unopened_call());
             status.takes_positions = region.plan.region.origin.is_some();
             status.gateway = self.network.gateway().map(|node| region.node_name(node));
             status.gateway_position =

@@ -152,7 +152,7 @@ impl Region {
         others
     }
 
-    fn distance_m(&self, a: NodeId, b: NodeId) -> u64 {
+    pub fn distance_m(&self, a: NodeId, b: NodeId) -> u64 {
         if a.is_abroad() { 0 } else { (self.plan.region.distance_km(a, b) * 1000.0) as u64 }
     }
 
@@ -167,6 +167,11 @@ impl Region {
 
     pub fn desk(&self, key: &ResidentKey) -> Option<(&str, Card)> {
         self.desks().find(|(_, card)| card.key == *key)
+    }
+
+    pub fn post_office(&self, key: &ResidentKey) -> Option<(&str, Card)> {
+        let office = self.plan.region.post_offices.iter().find(|it| it.key == key.0)?;
+        Some((&office.name, Card { key: *key, home: office.home }))
     }
 
     pub fn desk_named(&self, name: &str) -> Option<Card> {

@@ -20,6 +20,10 @@ impl Engine {
             | Command::TextDesks { .. }
             | Command::Call { .. }
             | Command::MarkCalls { .. }
+            | Command::RankCalls { .. }
+            | Command::NoteCall { .. }
+            | Command::SendCrew { .. }
+            | Command::AnswerJob { .. }
             | Command::MarkHandled { .. }
             | Command::SetHandled { .. }
             | Command::Attend

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_client::{Body, Card, Draft, Part, Role};
+use harbor_client::{Body, Card, Draft, Part};
 
 use super::Engine;
 use crate::api::{Base64, Cause, Content, Item, Label, Message, Party, Problem, State, Trust};
@@ -26,11 +26,16 @@ impl Engine {
                 Party::Dispatch => self.add_to_call(label, content)?,
                 Party::Caller => self.reply(&known, label, content)?,
                 Party::Group => self.post(&known, label, content, None)?,
+                Party::Outside => self.send_postcard(&known, label, content)?,
                 _ if let Content::Item { item: item @ Item::CheckIn { .. }, words } = content => {
                     self.check_in((contact, &known), label, (item, words))?
                 }
                 Party::Person | Party::Unidentified => {
-                    self.write(contact, &known, label, content, Role::Plain)?
+                    let is_question = matches!(content, Content::Item { item: Item::Ask, .. });
+                    let doubt = self.store.doubts(&known.card.key)?.ours.filter(|_| is_question);
+                    let body = self.pack_for(&known, content)?;
+                    let body = doubt.iter().map(Part::tagged).fold(body, Body::with_if_it_fits);
+                    self.write(contact, &known, label, body)?
                 }
             }
             let now = self.now;
@@ -39,16 +44,19 @@ impl Engine {
         Ok(self.store.message_labelled(label)?)
     }
 
+    pub(super) fn pack_for(&self, to: &Known, content: &Content) -> Result<Body, Problem> {
+        let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
+        pack(content, is_urgent && to.is_walk_up)
+    }
+
     pub(super) fn write(
         &mut self,
         contact: &str,
         known: &Known,
         label: Label,
-        content: &Content,
-        role: Role,
+        body: Body,
     ) -> Result<(), Problem> {
-        let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
-        let (to, body, now) = (known.card, pack(content, is_urgent && known.is_walk_up)?, self.now);
+        let (to, now) = (known.card, self.now);
         self.ensure_room(body.class())?;
         if self.store.contact(&to.key)?.is_some_and(|known| known.trust == Trust::Blocked) {
             // Whoever calls a desk for help needs to hear its answer.
@@ -61,7 +69,7 @@ impl Engine {
             self.ensure_consent(known)?;
         }
         self.take_back_identity()?;
-        let body = self.with_own_name(to, body.in_role(role))?;
+        let body = self.with_own_name(to, body)?;
         let draft = Draft { id: label.into(), to, body, lifetime: self.viewer()?.1.plan.region.lifetime() };
         let (client, _) = self.resident()?;
         client.send(now, draft)?;
@@ -105,6 +113,7 @@ impl Engine {
         if original.is_resent {
             return Ok(self.store.message_labelled(label.of_copy())?);
         }
+        let is_of_job = self.send_job_again(&original, label.of_copy())?;
         let content = match (original.file, original.text.unwrap_or_default()) {
             (Some(file), _) => Content::File { name: file.name, bytes: self.file(id)? },
             (None, words) if let Some(item) = original.item => {
@@ -114,13 +123,15 @@ impl Engine {
             (None, text) => Content::Text(text),
         };
         let copy = match (original.call.clone(), &content) {
+            _ if is_of_job => self.store.message_labelled(label.of_copy())?,
             (Some(call), Content::Emergency(_))
                 if party::of(&self.known(&original.contact)?.card.key) == Party::Dispatch =>
             {
                 let is_recent = self.store.time_since(original.written_at_ms) < POSITION_LIFE;
                 let position = call.position.and_then(|place| place.degrees).filter(|_| is_recent);
                 if self.store.message_labelled(label.of_copy())?.is_none() {
-                    self.call_as(label.of_copy(), pack(&content, false)?, call.name.is_some(), position)?;
+                    let words = super::calls::Words { need: call.need, ..pack(&content, false)?.into() };
+                    self.call_as(label.of_copy(), words, call.name.is_some(), position)?;
                 }
                 self.store.message_labelled(label.of_copy())?
             }
@@ -139,9 +150,12 @@ impl Engine {
     /// A copy is dated anew, so its reader would take it for the latest word, over any that she has sent since.
     fn item_again(&self, item: Item, written_at_ms: i64) -> Result<Item, Problem> {
         let is_stale = match item {
-            Item::CheckIn { .. } | Item::NeedEnded => true,
+            Item::CheckIn { .. } | Item::NeedEnded | Item::EarlierEmergency | Item::OpenPostcards { .. } => {
+                true
+            }
             Item::Position { .. } => self.store.time_since(written_at_ms) >= POSITION_LIFE,
-            Item::Ask | Item::Card { .. } => false,
+            Item::Ask | Item::Card { .. } | Item::Missing { .. } => false,
+            Item::Postcard { .. } | Item::PostFate { .. } | Item::PostAnswer { .. } => false,
         };
         if is_stale { Err(Problem::invalid("this may be out of date; send a new one")) } else { Ok(item) }
     }
@@ -156,8 +170,10 @@ impl Engine {
         if let Some(Message { item: Some(Item::CheckIn { .. }), contact, .. }) = self.store.message(id)? {
             self.cancel_check_in(&contact, label)?;
         }
+        let tries = self.store.message(id)?.map(|it| Self::earlier_tries(&it, label));
         let (now, (client, _)) = (self.now, self.resident()?);
         client.cancel(now, label.into())?;
+        tries.into_iter().flatten().try_for_each(|label| client.cancel(now, label.into()).map(drop))?;
         copies.into_iter().try_for_each(|copy| client.cancel(now, copy.label.into()).map(drop))?;
         client.cancel_reply(now, label.into())?;
         client.drive(now)?;

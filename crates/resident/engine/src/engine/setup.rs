@@ -27,8 +27,10 @@ impl Engine {
             identity.is_walk_up = is_walk_up;
             let mut client =
                 Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
-            client.set_machine(self.machine.as_deref());
+            client.set_machine(self.machine.clone().or(self.store.device_name()?).as_deref());
+            client.assume_family(self.store.family()?)?;
             self.now = client.read_clocks(self.reading);
+            self.now = self.boot.map_or(self.now, |boot| client.set_boot(self.now, boot));
             if is_restored {
                 match moved {
                     Some(age) => client.moved_in(self.now, age)?,
@@ -44,10 +46,18 @@ impl Engine {
         Ok(())
     }
 
-    /// As [`Client::set_machine`]. Call it before the engine has a link.
+    /// As [`Client::set_machine`]. Call it before the engine has a link. With no name, the store has one of its own.
     pub fn set_machine(&mut self, machine: Option<Vec<u8>>) {
-        self.client.iter_mut().for_each(|client| client.set_machine(machine.as_deref()));
+        if let Some((client, name)) = self.client.as_mut().zip(machine.as_deref()) {
+            client.set_machine(Some(name));
+        }
         self.machine = machine;
+    }
+
+    /// As [`Client::set_boot`]. Call it after opening.
+    pub fn set_boot(&mut self, boot: u64) {
+        self.boot = Some(boot);
+        self.now = self.client.as_mut().map_or(self.now, |client| client.set_boot(self.now, boot));
     }
 
     pub fn last_run(&self) -> Result<Option<Run>, Problem> {
@@ -61,6 +71,7 @@ impl Engine {
         }
         self.step(now, |engine| {
             engine.store.take_over()?;
+            engine.store.forget_device_name()?;
             engine.store.set_run(run, true)?;
             engine.load()
         })
@@ -151,12 +162,12 @@ impl Engine {
         self.load_as(moved)
     }
 
-    fn chosen_region(&self) -> Result<&Region, Problem> {
+    pub(super) fn chosen_region(&self) -> Result<&Region, Problem> {
         self.region.as_ref().ok_or_else(|| Problem::invalid("the app needs the region's signed plan first"))
     }
 
     /// Keys that are overwritten are gone for good.
-    fn ensure_no_identity(&self) -> Result<(), Problem> {
+    pub(super) fn ensure_no_identity(&self) -> Result<(), Problem> {
         match self.store.profile()?.identity {
             Some(_) => Err(Problem::invalid("this folder already has an identity; use another folder")),
             None => Ok(()),

@@ -3,6 +3,7 @@
 //! A guest is a whole second app, with its own store, keys and sockets. So another network has no way to the
 //! resident's own identity, unless it is a [host](super::host), and their own app goes on looking for its gateways meanwhile.
 
+mod alerts;
 mod backups;
 mod calling;
 
@@ -33,6 +34,8 @@ pub struct Device {
     last_desks: String,
     /// The host that was last visited unasked, and where it answered.
     met_host: Option<(String, String)>,
+    /// The last other network that was in reach. The resident may have chosen its desk, and its Wi-Fi dropped while they typed.
+    last_offer: Option<Offer>,
 }
 
 impl Device {
@@ -52,6 +55,7 @@ impl Device {
             attached,
             last_desks,
             met_host: None,
+            last_offer: None,
         };
         device.resume_visits(now);
         device
@@ -147,16 +151,7 @@ impl Device {
             ..guest.describe(network, &self.home)
         };
         let visits = Vec::from_iter(self.guests.iter().map(describe));
-        let mut alerts = Vec::new();
-        if let Some(host) = visits.iter().find(|it| it.is_here && it.has_treaty) {
-            alerts.clone_from(&host.status.alerts);
-            // A host may give its alerter the name of one of ours.
-            alerts
-                .iter_mut()
-                .flat_map(|it| &mut it.from)
-                .for_each(|from| *from = format!("{}: {from}", host.name));
-        }
-        alerts.extend_from_slice(&own.alerts);
+        let alerts = self.alerts(&visits);
         let is_by_host = self.met_host.is_some() || self.home.lines.host.is_some();
         let turned_away = own.turned_away.clone().filter(|_| !is_by_host);
         Status { detour: self.home.detour(), turned_away, visits, alerts, ..own.clone() }
@@ -220,7 +215,8 @@ impl Device {
         let name = self.home.status().me.as_ref().ok_or_else(Problem::no_identity)?.name.clone();
         self.reopen(now, &network);
         let offer = Offer::of(&self.home, &network, name);
-        let is_in_reach = offer.is_some();
+        let (is_in_reach, is_new) = (offer.is_some(), !self.guests.contains_key(&network));
+        let offer = offer.or_else(|| self.last_offer.take_if(|it| is_new && it.is_of(&network)));
         match (self.guests.get_mut(&network), offer) {
             (Some(guest), offer) => _ = offer.map(|offer| guest.take(now, &offer, false)),
             (None, Some(offer)) => {
@@ -241,7 +237,7 @@ impl Device {
             return self.home.handle_command(now, command);
         }
         // The resident would take it for a backup of their own identity.
-        if matches!(command, Command::Backup { .. } | Command::MoveOut { .. }) {
+        if matches!(command, Command::Backup { .. } | Command::MoveOut { .. } | Command::Passkey { .. }) {
             return Err(Problem::invalid("a visit has no backup, so go back to your own network first"));
         }
         let guest = self.guests.get_mut(network).ok_or_else(out_of_reach)?;

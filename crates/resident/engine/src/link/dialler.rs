@@ -109,7 +109,8 @@ impl Dialler {
         }
     }
 
-    /// Something that has proved no key yet has opened the socket, or is sending a plan.
+    /// Something that has proved no key yet has opened the socket, or is sending a plan. A crowded gateway has
+    /// until after the app's next knock.
     pub fn handle_progress(&mut self, now: Instant, socket: Socket) {
         self.tries.entry(socket).and_modify(|each| each.ends = now + TRY_TIMEOUT);
     }

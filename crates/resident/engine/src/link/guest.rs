@@ -40,9 +40,18 @@ pub(super) struct Offer {
 impl Offer {
     /// `None` unless the resident's own app is hearing from a gateway of that network.
     pub fn of(home: &App, network: &str, name: String) -> Option<Self> {
+        Self::latest(home).filter(|offer| offer.is_of(network)).map(|offer| Self { name, ..offer })
+    }
+
+    /// That of whichever other network is in reach.
+    pub fn latest(home: &App) -> Option<Self> {
         let (address, Met::Foreign(foreign, node)) = home.lines.strangers.best()? else { return None };
-        let offer = Self { foreign: foreign.clone(), node: *node, address: address.into(), name };
-        (hex::encode(foreign.founder.0) == network).then_some(offer)
+        let name = home.status().me.as_ref().map(|me| me.name.clone()).unwrap_or_default();
+        Some(Self { foreign: foreign.clone(), node: *node, address: address.into(), name })
+    }
+
+    pub fn is_of(&self, network: &str) -> bool {
+        hex::encode(self.foreign.founder.0) == network
     }
 }
 

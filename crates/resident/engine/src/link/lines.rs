@@ -122,7 +122,10 @@ impl Lines {
     pub fn handle_record(&mut self, now: Instant, socket: Socket, record: &[u8]) {
         let Some(line) = self.open.get_mut(&socket) else { return };
         let (error, met) = match (line.link.handle_message(now, record), line.link.stranger()) {
-            (Ok(()), None) => return self.take_events(now, socket),
+            (Ok(()), None) => {
+                line.link.next_knock().inspect(|&due| self.dialler.handle_progress(due, socket));
+                return self.take_events(now, socket);
+            }
             (Ok(()), Some(stranger)) if line.plan.voids_abroad(&stranger.key) => (LinkError::Impostor, None),
             (Ok(()), Some(stranger)) => {
                 match (line.link.poll_strangers_plan(), self.strangers.recognise(now, &stranger)) {
@@ -160,7 +163,18 @@ impl Lines {
 
     pub fn deadline(&self) -> Option<Instant> {
         let attach_by = self.in_use.as_ref().and_then(|it| it.attach_by);
-        [self.dialler.deadline(), attach_by, self.link().map(AppEnd::deadline)].into_iter().flatten().min()
+        let knocks = self.open.values().map(|line| line.link.next_knock());
+        [self.dialler.deadline(), attach_by, self.link().map(AppEnd::deadline)]
+            .into_iter()
+            .chain(knocks)
+            .flatten()
+            .min()
+    }
+
+    /// It is asked only while a crowded gateway keeps the app waiting.
+    pub fn set_emergency(&mut self, has_emergency: impl Fn() -> bool) {
+        let waiting = self.open.values_mut().filter(|line| line.link.next_knock().is_some());
+        waiting.for_each(|line| line.link.has_emergency = has_emergency());
     }
 
     pub fn obey(&mut self, now: Instant, order: Order) {

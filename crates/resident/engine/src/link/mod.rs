@@ -192,6 +192,7 @@ impl App {
                 .dialler
                 .set_emergency_waited(falls_short.then(|| self.engine.emergency_waited()).flatten());
             self.lines.dialler.handle_connectivity(now.steady, connectivity);
+            self.lines.set_emergency(|| self.engine.has_unsaved_emergency());
             let traffic = self.lines.poll_traffic(now.steady, self.engine.status().gateway.is_some());
             if traffic.is_empty() {
                 break;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::App;
 use crate::Now;
-use crate::api::{Command, Degrees, Label};
+use crate::api::{Command, Degrees, Label, Need};
 
 /// Two memos of the resident's own app. The numbers are their formats' versions.
 const KEYS: [&str; 2] = ["visit.1", "open visits.1"];
@@ -20,6 +20,7 @@ pub(crate) struct Plea {
     pub words: String,
     pub with_name: bool,
     pub position: Option<Degrees>,
+    pub need: Option<Need>,
     pub age: Duration,
 }
 
@@ -27,7 +28,7 @@ pub(crate) struct Plea {
 pub(super) struct Place {
     /// Only an attachment or the resident's choice changes it.
     pub network: String,
-    /// The visits that have an open call or an unread answer.
+    /// The visits that have an open call, an unread answer or an alert in force.
     pub open: BTreeSet<String>,
     stored: [String; 2],
 }

@@ -11,7 +11,7 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use rusqlite::{Connection, MAIN_DB, params_from_iter};
 
 use super::{Revisions, Store};
-use crate::api::{LARGEST_BACKUP_BYTES, Problem};
+use crate::api::{LARGEST_BACKUP_BYTES, NO_ROSTER_MEMO, Problem};
 
 const MARK: &[u8] = b"HARBORBK\x01";
 /// A copy that takes over skips at least this many revisions, and a random number more, so that it gives none that a
@@ -89,6 +89,7 @@ impl Store {
     pub fn take_over(&self) -> rusqlite::Result<()> {
         self.revise(|revisions| {
             self.skip_revisions(revisions)?;
+            self.run("REPLACE INTO memo VALUES (?, 'yes')", [NO_ROSTER_MEMO])?;
             self.note_other_device(revisions)
         })
     }
@@ -112,7 +113,8 @@ impl Store {
 
     /// A line's id says whether it is from before this, whatever the clock has read.
     pub(super) fn note_going_back(&self) -> rusqlite::Result<()> {
-        self.run("UPDATE profile SET restored_after = (SELECT coalesce(max(id), 0) FROM message)", [])
+        self.run("UPDATE profile SET restored_after = (SELECT coalesce(max(id), 0) FROM message)", [])?;
+        self.doubt_everyone()
     }
 
     /// It may have filled any gap.
@@ -120,10 +122,6 @@ impl Store {
         self.run("UPDATE profile SET restored_at_ms = ?, is_moved_out = 0", [self.now_ms.get()])?;
         self.note_going_back()?;
         self.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
-        self.run(
-            "UPDATE contact SET is_from_backup = 1 WHERE key NOT IN (SELECT group_key FROM member)",
-            [],
-        )?;
         let sql = "UPDATE message SET state = 'elsewhere', revision = ? WHERE id = ?";
         let gaps = self.rows("SELECT id FROM message WHERE state = 'pending'", [], |row| row.get(0))?;
         gaps.into_iter().try_for_each(|id: i64| self.run(sql, (revisions.take(), id)))
@@ -140,6 +138,8 @@ impl Store {
             "contact",
             "message",
             "memo",
+            "register_own",
+            "register_heard",
             "erased_label",
             "member",
             "copy",

@@ -1,19 +1,21 @@
 //! Writes what the client says of calls into the history.
 
+mod jobs;
+mod log;
 mod replies;
 
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
 use harbor_client::{
-    Body, CallDraft, CallEvent, CallId, CallState, Draft, Event, MessageId, ShownCall, Spot,
+    Body, CallDraft, CallEvent, CallId, CallState, Draft, Event, MessageId, Need, ShownCall, Spot,
 };
 use harbor_region::NodeId;
 
 use super::events::Place as Line;
 use super::order::PLACE;
 use super::{Revisions, Spelt, Store};
-use crate::api::{Call, Label, Mark, Message, Place, Refusal, Stage, State};
+use crate::api::{Call, Label, Mark, Message, Place, Rank, Refusal, Stage, State};
 use crate::{party, places};
 
 /// Two words of one moment may be dated this far apart.
@@ -22,8 +24,10 @@ pub(super) const ROUNDING_MS: i64 = 2;
 impl Store {
     pub(super) fn record_call(&self, event: &CallEvent, revisions: &mut Revisions) -> rusqlite::Result<()> {
         match event {
-            CallEvent::Queued { draft, age } => self.put_own_call(draft, *age, revisions).map(drop),
-            CallEvent::Recalled { draft, is_named, age } => {
+            CallEvent::Queued { draft, need, age } => {
+                self.put_own_call(draft, *need, *age, revisions).map(drop)
+            }
+            CallEvent::Recalled { draft, need, is_named, age } => {
                 // It was withheld, and its progress follows.
                 if self.message_labelled(Label(draft.id.0.cast_signed()))?.is_some() {
                     return Ok(());
@@ -33,7 +37,7 @@ impl Store {
                 } else {
                     draft.name.clone()
                 };
-                let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, *age, revisions)?;
+                let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, *need, *age, revisions)?;
                 self.run("UPDATE message SET at_ms = written_at_ms WHERE id = ?", [id])?;
                 self.put_by_date(&party::DISPATCH, id)?;
                 self.put_above_later_replies(id)
@@ -45,9 +49,10 @@ impl Store {
             &CallEvent::ShownElsewhere { id, desk } => {
                 self.advance_call(id, CallState::Shown, Some(desk), revisions)
             }
-            &CallEvent::Reply { pos, answers, ref after, desk, ref words, age } => {
+            &CallEvent::Reply { pos, answers, ref after, desk, is_by_former, ref words, age } => {
                 let id = self.put_reply_line(pos, State::Received, revisions)?;
                 self.fill_reply(id, words, Some(age), desk)?;
+                self.run("UPDATE message SET is_by_former = ? WHERE id = ?", (is_by_former, id))?;
                 self.place_heard_reply(id, age, answers, after)
             }
             CallEvent::RepliesOrdered { positions } => self.order_heard_replies(positions, revisions),
@@ -101,13 +106,24 @@ impl Store {
                     call.position = self.place(position);
                 })
             }
-            CallEvent::Claimed { call, by } => {
+            CallEvent::Claimed { call, mark: harbor_client::Mark::Closed, by } => {
+                let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
+                revisions.take();
+                self.edit_call(id, |call| {
+                    call.closed_by_former = Some(self.dispatcher(by).unwrap_or_default())
+                })
+            }
+            CallEvent::Claimed { call, by, .. } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
                 revisions.take();
                 self.edit_call(id, |call| {
                     (call.stage, call.by, call.is_unconfirmed) =
                         (Stage::Taken, Vec::from_iter(self.dispatcher(by)), true)
                 })
+            }
+            &CallEvent::Did { call, ref act, by, unix_s, order } => {
+                let Some((id, _)) = self.line_of(call)? else { return Ok(()) };
+                self.put_deed(id, act, (by, 1000 * i64::from(unix_s), order), false, revisions)
             }
             CallEvent::PutBack { call } => {
                 self.line_of(*call)?.map_or(Ok(()), |(id, _)| self.raise_again(id, revisions))
@@ -119,12 +135,7 @@ impl Store {
             }
             CallEvent::Marked { call, mark, by, unix_s } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
-                let mark = match mark {
-                    harbor_client::Mark::New => Mark::New,
-                    harbor_client::Mark::Taken => Mark::Taken,
-                    harbor_client::Mark::Closed => Mark::Closed,
-                };
-                self.put_mark(id, mark, by, revisions)?;
+                self.put_mark(id, (*mark).into(), by, revisions)?;
                 // It may have been closed long before this app heard of that.
                 let sql = "UPDATE message SET handled_at_ms = min(handled_at_ms, max(written_at_ms, ?2))
                     WHERE id = ?1 AND handled_at_ms - ?2 > 1000";
@@ -170,6 +181,7 @@ impl Store {
     fn put_own_call(
         &self,
         draft: &CallDraft,
+        need: Option<Need>,
         age: Duration,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<i64> {
@@ -183,7 +195,7 @@ impl Store {
         self.edit_call(id, |call| {
             (call.is_follow_up, call.follows) = (draft.follows.is_some(), first);
             call.name = Some(draft.name.clone()).filter(|name| !name.is_empty());
-            call.position = self.place(draft.position);
+            (call.position, call.need) = (self.place(draft.position), need.map(Into::into));
         })?;
         Ok(id)
     }
@@ -228,6 +240,10 @@ impl Store {
         let (gateway, gateway_position) = self.whereabouts(shown.gateway);
         let call = Call {
             stage: Stage::Shown,
+            need: shown.need.map(Into::into),
+            rank: Rank::of(shown.need.map(Into::into)),
+            has_waited: shown.has_waited,
+            may_be_older: shown.may_be_older,
             is_follow_up: shown.follows.is_some(),
             sender: shown.sender.map(|key| hex::encode(key.0)),
             name: shown.name.as_deref().map(one_line),
@@ -237,7 +253,8 @@ impl Store {
             may_be_elsewhere: shown.may_be_elsewhere,
             ..Call::default()
         };
-        self.edit_call(id, |blank| *blank = call)
+        self.edit_call(id, |blank| *blank = call)?;
+        self.carry_positions(&caller)
     }
 
     /// A signed call is among its caller's lines, and is also listed with the mail from their card.
@@ -247,8 +264,8 @@ impl Store {
         lines: &mut Vec<Message>,
         is_wanted: impl Fn(&str) -> bool,
     ) -> rusqlite::Result<()> {
-        let clause = "id IN (SELECT id FROM message INDEXED BY message_by_call
-            WHERE call_id IS NOT NULL AND call ->> 'sender' = ?)";
+        let clause =
+            "id IN (SELECT id FROM message INDEXED BY message_by_sender WHERE call ->> 'sender' = ?)";
         let calls = self.messages_where(clause, [hex::encode(key.0)])?;
         lines.extend(calls.into_iter().filter(|call| is_wanted(&call.place)));
         lines.sort_by(|a, b| a.place.cmp(&b.place));
@@ -283,6 +300,7 @@ impl Store {
                 by,
                 is_mine,
                 is_unconfirmed: false,
+                closed_by_former: None,
                 is_with_holder: false,
                 marked_revision: revision,
                 ..call.clone()

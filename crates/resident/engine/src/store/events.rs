@@ -7,7 +7,7 @@ use harbor_client::{Body, Contact, Event, MessageId};
 
 use super::{Revisions, Spelt, Store};
 use crate::agreement::is_agreement;
-use crate::api::{Refusal, State, Trust, UNOPENED_MEMO};
+use crate::api::{NO_ROSTER_MEMO, Refusal, State, Trust, UNOPENED_MEMO};
 use crate::attachment;
 
 /// Signs of a restore that come within this time, with nothing of ours between them, have one notice.
@@ -26,7 +26,7 @@ pub(super) enum Place {
 
 impl Store {
     pub(super) fn record(&self, event: &Event, revisions: &mut Revisions) -> rusqlite::Result<()> {
-        if self.record_in_group(event, revisions)? {
+        if self.record_post(event, revisions)? || self.record_in_group(event, revisions)? {
             return Ok(());
         }
         let mut put = |contact, place, state| self.put(contact, place, state, revisions.take());
@@ -39,6 +39,7 @@ impl Store {
                 self.fill(id, &draft.body, None)
             }
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
+            Event::Counted { id, machines } => self.count_machines(*id, *machines, revisions),
             Event::Delivered { id } => self.advance(*id, State::Delivered, None, revisions),
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
             Event::Overdue { id, lateness } => self.label_message(*id, *lateness, revisions),
@@ -137,6 +138,7 @@ impl Store {
                 revisions.take();
                 self.run("REPLACE INTO memo VALUES (?, 'yes')", [UNOPENED_MEMO])
             }
+            Event::RosterCame => self.run("DELETE FROM memo WHERE key = ?", [NO_ROSTER_MEMO]),
 
             Event::KeyChanged { name, old, new } => {
                 self.run("UPDATE contact SET former_name = ? WHERE key = ?", (name, hex::encode(old.0)))?;
@@ -156,6 +158,7 @@ impl Store {
             Event::Aliased { .. } => Ok(()),
             Event::Returned => self.note_other_device(revisions),
             Event::WentBack => self.note_going_back(),
+            Event::Family(event) => self.record_family(*event),
             Event::Call(event) => self.record_call(event, revisions),
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
             // Alerts are in the client's own records.
@@ -198,6 +201,35 @@ impl Store {
     fn kind_of_gap(&self, contact: &ResidentKey) -> rusqlite::Result<State> {
         let sql = "SELECT iif(restored_at_ms IS NULL, 'pending', 'elsewhere') FROM contact WHERE key = ?";
         Ok(self.value(sql, [hex::encode(contact.0)])?.map_or(State::Pending, |Spelt(state)| state))
+    }
+
+    /// A message from before our restore may come after a later one, if it is of a life that its sender has forgotten.
+    /// The other device may have filled the gaps that it shows.
+    pub(super) fn doubt_old_gaps(&self, events: &[Event], revisions: &mut Revisions) -> rusqlite::Result<()> {
+        for (place, event) in events.iter().enumerate() {
+            let Event::Pending { from, positions } = event else { continue };
+            let Some(restored_at_ms) = self.value("SELECT restored_at_ms FROM profile", [])?.flatten() else {
+                break;
+            };
+            let later = &events[place + 1..];
+            let age = later.iter().find_map(|it| match it {
+                Event::Shown { from: sender, age, .. } if sender == from => Some(*age),
+                _ => None,
+            });
+            let awaited_end = match later.first() {
+                Some(Event::Awaited { positions, .. }) => positions.end,
+                _ => positions.start,
+            };
+            if age > Some(self.time_since(restored_at_ms)) && awaited_end < positions.end {
+                self.change_gap(
+                    from,
+                    awaited_end..positions.end,
+                    (State::Pending, State::Elsewhere),
+                    revisions,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     fn put_theirs(
@@ -244,6 +276,7 @@ impl Store {
                 restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
             FROM message WHERE id = ? AND key IN (message.contact, group_key)";
         self.run(sql, [id])?;
+        self.take_job(id, body, travelled.is_some())?;
         let has_item = self.take_parts(id, body, travelled.is_some())?;
         match body.unpack() {
             Ok(plain) if body.class() == Class::Bulk => {
@@ -263,6 +296,19 @@ impl Store {
             }
             _ => self.run("UPDATE message SET state = ?2 WHERE id = ?1", (id, Spelt(State::Unreadable))),
         }
+    }
+
+    /// The line keeps its revision, so a script that follows changes sees each state once.
+    fn count_machines(&self, id: MessageId, machines: u8, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        for table in ["message", "copy"] {
+            let sql = format!(
+                "UPDATE {table} SET machines = ?1 WHERE label = ?2 AND machines IS NOT ?1 RETURNING 1"
+            );
+            if self.value::<bool>(&sql, (machines, id.0.cast_signed()))?.is_some() {
+                revisions.take();
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn advance(
@@ -307,6 +353,9 @@ fn explain_wait(cause: app::Obstacle) -> Refusal {
 fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
     let (reason, retry_after) = match refusal {
         app::Refusal::Overload { retry_after } => ("the network is too busy for files", Some(retry_after)),
+        app::Refusal::LowBattery { retry_after } => {
+            ("the gateway's battery is too low for files", Some(retry_after))
+        }
         app::Refusal::Quota { retry_after } => ("there is no room to store it", Some(retry_after)),
         app::Refusal::TooLarge { .. } => ("it is too large for the gateways and links that work now", None),
         app::Refusal::Invalid => ("the gateway does not take this message or address", None),

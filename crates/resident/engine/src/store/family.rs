@@ -1,8 +1,9 @@
 //! The items that messages carry, and who the relatives are.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CheckIn, Event, Part, Role};
+use harbor_client::{Body, CheckIn, Doubt, Part, Repeat, Restatement};
 
+use super::tidings::Tiding;
 use super::{Known, Revisions, Spelt, Store, Tidings};
 use crate::api::{Degrees, Directions, Item, Message};
 use crate::{item, places};
@@ -19,37 +20,46 @@ impl Store {
         let parts = body.parts().unwrap_or_default();
         let name = parts.iter().find_map(|it| if let Part::Name(name) = it { Some(&**name) } else { None });
         self.take_name(id, name, is_theirs)?;
-        let Some(mut item) = parts.iter().find_map(item::of_part) else { return Ok(false) };
-        let role = Role::of(&parts);
-        if let (Role::Repeat, Item::CheckIn { repeats, people, .. }) = (role, &mut item) {
-            *repeats = self.need_from_before_restore(id, is_theirs, *people, body)?;
-        }
-        if is_theirs && let Item::CheckIn { replaces_need, .. } = item {
-            let sql =
-                "UPDATE contact SET is_from_backup = 0 FROM message WHERE id = ? AND key = message.contact
-                AND is_from_backup AND (? OR ? AND restored_at_ms IS NULL)";
-            self.run(sql, (id, role == Role::Whole, replaces_need && role == Role::Plain))?;
+        let repeat = body.find::<Repeat>();
+        // Only an office's word counts for these, and `record_post` has that.
+        let is_an_offices =
+            |it: &Item| is_theirs && matches!(it, Item::PostFate { .. } | Item::PostAnswer { .. });
+        let item = parts.iter().find_map(item::of_part).filter(|it| !is_an_offices(it));
+        let Some(mut item) = item.or(repeat.filter(|it| it.is_emergency).and(Some(Item::EarlierEmergency)))
+        else {
+            return Ok(false);
+        };
+        let sql = "SELECT unhex(contact) FROM message WHERE id = ? AND group_key IS NULL";
+        if let Some(key) = self.value(sql, [id])?.map(ResidentKey) {
+            if let (Some(repeat), Item::CheckIn { repeats, .. }) = (repeat, &mut item) {
+                let Tidings { theirs, written, .. } = self.tidings(&key)?;
+                let needs = if is_theirs { theirs.needs } else { written.needs };
+                *repeats = needs.standing.iter().find(|it| it.mark == repeat.mark).map(|it| it.line);
+            }
+            self.take_restating(&key, id, body, is_theirs)?;
         }
         self.run("UPDATE message SET item = ?2 WHERE id = ?1", (id, Spelt(item))).and(Ok(true))
     }
 
-    /// The need that stands and that this line says again, if we have its words.
-    fn need_from_before_restore(
+    fn take_restating(
         &self,
+        key: &ResidentKey,
         id: i64,
-        is_theirs: bool,
-        people: Option<u8>,
         body: &Body,
-    ) -> rusqlite::Result<Option<i64>> {
-        let sender = self.contacts_where("key = (SELECT contact FROM message WHERE id = ?)", [id])?.pop();
-        let Some(key) = sender.map(|it| it.card.key) else { return Ok(None) };
-        let words = body.unpack().ok().filter(|_| body.has_words());
-        let sql = "SELECT min(id) FROM message WHERE id IN (SELECT value FROM json_each(?)) AND id <= ?
-            AND item IS NOT NULL AND item ->> 'people' IS ? AND text IS ?";
-        let Tidings { theirs, written, .. } = self.tidings(&key)?;
-        let needs = if is_theirs { theirs.needs } else { written.needs };
-        let words = words.as_deref().map(String::from_utf8_lossy);
-        Ok(self.value(sql, (Spelt(needs), self.restored_after(&key)?, people, words))?.flatten())
+        is_theirs: bool,
+    ) -> rusqlite::Result<()> {
+        let (repeat, restatement) = (body.find::<Repeat>(), body.find::<Restatement>());
+        if is_theirs {
+            body.find::<Doubt>().into_iter().try_for_each(|it| self.hear_doubt(key, it))?;
+            restatement.iter().try_for_each(|it| self.hear_restatement(key, it))?;
+            let sql = "UPDATE message SET written_at_ms = written_at_ms - 1000 * ? WHERE id = ?";
+            repeat.iter().try_for_each(|it| self.run(sql, (it.age_s, id)))?;
+        }
+        if repeat.is_none() && restatement.is_none() {
+            return Ok(());
+        }
+        let tiding = Tiding { repeat, ends: restatement.map(|it| it.ended), ..Tiding::default() };
+        self.run("UPDATE message SET tiding = ? WHERE id = ?", (Spelt(tiding), id))
     }
 
     /// A check-in is never sent again as it was, so a new one stands for those that have failed.
@@ -86,27 +96,12 @@ impl Store {
         self.contacts_where(&format!("trust != 'blocked' AND {IS_RELATIVE} ORDER BY {order}"), [])
     }
 
+    pub fn family(&self) -> rusqlite::Result<Vec<ResidentKey>> {
+        self.rows("SELECT unhex(key) FROM contact WHERE is_family", [], |row| row.get(0).map(ResidentKey))
+    }
+
     pub(super) fn is_relative(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
         Ok(!self.contacts_where(&format!("key = ? AND {IS_RELATIVE}"), [hex::encode(key.0)])?.is_empty())
-    }
-
-    /// It is kept apart from the notice, which can be erased.
-    pub(super) fn follow_restores(&self, event: &Event) -> rusqlite::Result<()> {
-        let (Event::Restored { contact } | Event::Forked { from: contact, .. }) = event else {
-            return Ok(());
-        };
-        let sql = "UPDATE contact SET restored_after = (SELECT max(id) FROM message) WHERE key = ?";
-        self.run(sql, [hex::encode(contact.0)])
-    }
-
-    /// Their app may have lost our lines up to the one with this id.
-    pub fn restored_after(&self, key: &ResidentKey) -> rusqlite::Result<Option<i64>> {
-        Ok(self.value("SELECT restored_after FROM contact WHERE key = ?", [hex::encode(key.0)])?.flatten())
-    }
-
-    /// Our app may have forgotten lines that came after the one with this id.
-    pub fn went_back_after(&self) -> rusqlite::Result<Option<i64>> {
-        Ok(self.value("SELECT restored_after FROM profile", [])?.flatten())
     }
 
     pub fn replaced_check_ins(&self, contact: &str) -> rusqlite::Result<Vec<Message>> {

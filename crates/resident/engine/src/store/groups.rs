@@ -4,7 +4,7 @@
 //! shown. Nobody can tell what a gap in that log stands for, so it is also shown in each group that they write to next.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Event, Group, GroupChange, GroupEvent, GroupId, InGroup, MessageId};
+use harbor_client::{Event, Group, GroupChange, GroupEvent, GroupId, InGroup, Member, MessageId};
 use serde::{Deserialize, Serialize};
 
 use super::events::Place;
@@ -86,7 +86,7 @@ impl Store {
         if group.is_from_backup && !self.group(&thread)?.is_from_backup {
             self.put(&thread, Place::Notice, State::Restored, revisions.take())?;
         }
-        self.run("UPDATE member SET standing = 'unlisted' WHERE group_key = ?", [&key])?;
+        self.run("UPDATE member SET standing = 'unlisted', is_claimant = 0 WHERE group_key = ?", [&key])?;
         let standing = |key| if group.unaware.contains(key) { Standing::Unaware } else { Standing::Listed };
         let members = group.members.iter().map(|member| (member, standing(&member.card.key)));
         for (member, standing) in members.chain(group.former.iter().map(|it| (it, Standing::Unlisted))) {
@@ -96,6 +96,13 @@ impl Store {
             let (who, name) = (hex::encode(member.card.key.0), crate::words::without_padding(&member.name));
             let is_me = member.card.key == group.me;
             self.run(sql, (&key, who, member.card.home.0, name, member.is_walk_up, is_me, Spelt(standing)))?;
+        }
+        for Member { card, name, is_walk_up } in &group.claimants {
+            let sql =
+                "INSERT INTO member (group_key, key, home, name, is_walk_up, is_me, standing, is_claimant)
+                VALUES (?, ?, ?, ?, ?, 0, 'unlisted', 1) ON CONFLICT DO UPDATE SET is_claimant = 1";
+            let (who, name) = (hex::encode(card.key.0), crate::words::without_padding(name));
+            self.run(sql, (&key, who, card.home.0, name, is_walk_up))?;
         }
         // Until she has used a name, the first that she saw stands for it.
         let sql =
@@ -218,7 +225,7 @@ fn is_stopped() -> String {
     )
 }
 
-fn label_in(event: &mut Event) -> Option<&mut MessageId> {
+pub(super) fn label_in(event: &mut Event) -> Option<&mut MessageId> {
     match event {
         Event::Accepted { id, .. }
         | Event::Postponed { id, .. }

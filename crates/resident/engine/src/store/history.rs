@@ -99,7 +99,10 @@ impl Store {
 
     /// The newest first. There is no index of words, as it would keep traces of what has been erased.
     pub fn search(&self, query: &Query, skip: u32) -> rusqlite::Result<Vec<Message>> {
-        let sql = "SELECT id, coalesce(text, file ->> 'name', '') FROM message WHERE state != 'folded' ORDER BY id DESC";
+        // A call is found by dispatchers' notes too.
+        let sql = "SELECT id, coalesce(text, file ->> 'name', '') || iif(instr(call, '\"note\"'),
+            (SELECT ' ' || coalesce(group_concat(value ->> '$.act.text', ' '), '') FROM json_each(call, '$.log')), '')
+            FROM message WHERE state != 'folded' ORDER BY id DESC";
         let mut scan = self.db.prepare_cached(sql)?;
         let hits =
             scan.query_map([], |row| query.finds(row.get_ref(1)?.as_str()?).then(|| row.get(0)).transpose())?;
@@ -117,7 +120,9 @@ impl Store {
                 {PLACE} AS shown_place, state = 'restored' AND pos IS NOT NULL AS is_divider, item,
                 (SELECT claimed_name FROM contact WHERE key = message.contact) AS claimed_name,
                 EXISTS (SELECT 1 FROM contact WHERE key = message.contact AND is_walk_up) AS is_walk_up,
-                contact AS sender FROM message WHERE {clause}"
+                iif(state = 'saved', coalesce((SELECT min(copy.machines) FROM copy
+                    WHERE copy.message = message.id AND copy.state = 'saved'), machines), NULL) AS machines,
+                is_confirmed, is_by_former, job, contact AS sender FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
             let mut message = read_message(row)?;
@@ -133,6 +138,9 @@ impl Store {
                 call.clock_ahead_ms = row.get("clock_ahead_ms")?;
             }
             if let Some(Item::Position { at }) = message.item {
+                message.directions = Some(self.directions(at));
+            }
+            if let Some(at) = message.job.and_then(|job| job.at) {
                 message.directions = Some(self.directions(at));
             }
             if message.state == State::Folded {
@@ -212,6 +220,9 @@ impl Store {
 /// Of a line that was cleared with its conversation, only the id is known.
 pub(super) fn cleared(id: i64) -> Message {
     Message {
+        is_confirmed: None,
+        is_by_former: false,
+        job: None,
         id,
         place: String::new(),
         is_divider: false,
@@ -229,6 +240,7 @@ pub(super) fn cleared(id: i64) -> Message {
         written_at_ms: 0,
         travelled_s: 0,
         is_emergency: false,
+        machines: None,
         is_demoted: false,
         is_open: false,
         handled_at_ms: None,
@@ -258,6 +270,9 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         state: row.get::<_, Spelt<_>>(4)?.0,
         overdue: row.get::<_, Option<Spelt<_>>>("overdue")?.map(|by| by.0),
         may_be_from_block: row.get("may_be_from_block")?,
+        is_confirmed: row.get("is_confirmed")?,
+        is_by_former: row.get("is_by_former")?,
+        job: row.get::<_, Option<Spelt<_>>>("job")?.map(|job| job.0),
         folded: None,
         at_ms: row.get(5)?,
         travelled_s: row.get(6)?,
@@ -272,6 +287,7 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         handled_at_ms: row.get(13)?,
         is_resent: row.get(14)?,
         count: row.get(15)?,
+        machines: row.get("machines")?,
         is_demoted: row.get(16)?,
         is_agreement: row.get(17)?,
         call: row.get::<_, Option<Spelt<_>>>(18)?.map(|call| call.0),

@@ -81,7 +81,8 @@ impl Store {
         let sql = format!(
             "UPDATE message SET state = 'vacant', label = NULL, text = NULL, file = NULL, refusal = NULL,
                 call = NULL, author = NULL, item = NULL, is_unread = 0, revision = coalesce(?1, revision),
-                husk = iif(?5, coalesce(husk, {HUSK}), NULL) WHERE id = ?2 AND {IS_SETTLED}"
+                husk = iif(?5, coalesce(husk, {HUSK}), NULL), tiding = iif(?5, tiding, NULL)
+                WHERE id = ?2 AND {IS_SETTLED}"
         );
         self.run(&sql, (revision, message, keeps_log, self.open_since_ms(), leaves_husk))?;
         self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])?;

@@ -42,10 +42,13 @@ impl Store {
         let sql = "SELECT key FROM member WHERE group_key = ? AND standing != 'unlisted'";
         let mut members = self.rows(sql, [&key], |row| self.member(&key, row.get(0)?))?;
         members.sort_by_cached_key(|member| (!member.is_me, member.name.to_lowercase()));
+        let sql = "SELECT key FROM member WHERE group_key = ? AND is_claimant";
+        let mut claimants = self.rows(sql, [&key], |row| self.member(&key, row.get(0)?))?;
+        claimants.retain(|it| !it.is_blocked);
         let sql = "SELECT is_joined, is_from_backup FROM contact WHERE key = ?";
         let (is_joined, is_from_backup) =
             self.rows(sql, [&key], |row| row.try_into())?.pop().unwrap_or_default();
-        Ok(Group { is_joined, is_from_backup, is_unsaved: false, members })
+        Ok(Group { is_joined, is_from_backup, is_unsaved: false, members, claimants })
     }
 
     pub fn home_of_member(&self, group: &ResidentKey, member: &Member) -> rusqlite::Result<Option<NodeId>> {

@@ -4,6 +4,7 @@
 mod backup;
 mod calls;
 mod contacts;
+mod doubts;
 mod events;
 mod family;
 mod gaps;
@@ -13,10 +14,13 @@ mod marks;
 mod members;
 mod memos;
 mod names;
+mod notices;
 mod order;
 mod overdue;
+mod post;
 mod profile;
 mod queue;
+mod register;
 mod room;
 mod stand_ins;
 mod tidings;
@@ -26,12 +30,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 pub use contacts::Known;
+pub use doubts::Doubts;
 use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 use harbor_region::{NodeId, Plan};
 pub use history::Waits;
 pub use members::GroupNames;
+pub use post::LAST_OFFICE;
 pub use profile::{Profile, Run};
+pub use register::{Heard, MissingLine, Own, Purpose};
 pub use room::Reserve;
 use room::{Need, Space};
 use rusqlite::config::DbConfig;
@@ -40,12 +47,12 @@ use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-pub use tidings::Tidings;
+pub use tidings::{FIRST_MADE_UP, MOST_MARKS, Standing, Tidings, UNMARKED};
 
 use crate::api::{Cause, Problem};
 
 /// Each leads to the next version, and the first from an empty database. A released one never changes.
-const MIGRATIONS: [&str; 9] = [
+const MIGRATIONS: [&str; 10] = [
     include_str!("migrations/1.sql"),
     include_str!("migrations/2.sql"),
     include_str!("migrations/3.sql"),
@@ -55,6 +62,14 @@ const MIGRATIONS: [&str; 9] = [
     include_str!("migrations/7.sql"),
     include_str!("migrations/8.sql"),
     include_str!("migrations/9.sql"),
+    concat!(
+        include_str!("migrations/10/messages.sql"),
+        include_str!("migrations/10/family.sql"),
+        include_str!("migrations/10/calls.sql"),
+        include_str!("migrations/10/alerts.sql"),
+        include_str!("migrations/10/register.sql"),
+        include_str!("migrations/10/post.sql"),
+    ),
 ];
 /// These two of version 7 have a row for every message, and so may need more room than a full device has. They only
 /// make reading faster, so they are left out of a migration, and built at the first start that has the room.
@@ -91,6 +106,11 @@ impl Store {
 
     pub fn with_reserve(db: Connection, reserve: Box<dyn Reserve>) -> Result<Self, Problem> {
         db.execute_batch(SETTINGS)?;
+        if !reserve.is_in_database() && db.pragma_query_value(None, "auto_vacuum", |row| row.get(0)) == Ok(0)
+        {
+            // It holds for a new database at once, and for an older one after its next `VACUUM`.
+            let _ = db.execute_batch("PRAGMA auto_vacuum = INCREMENTAL");
+        }
         // Or a statement with a `LIMIT ?` is compiled again each time that it runs.
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
@@ -104,6 +124,9 @@ impl Store {
             space,
         };
         store.migrate()?;
+        if store.room() != crate::api::Room::Ample {
+            store.review_room();
+        }
         Ok(store)
     }
 
@@ -223,6 +246,7 @@ impl Storage for Store {
                 }
             }
             events.iter().try_for_each(|event| self.record(event, revisions))?;
+            self.doubt_old_gaps(events, revisions)?;
             events.iter().try_for_each(|event| self.follow_own_name(event))?;
             events.iter().try_for_each(|event| self.follow_restores(event))?;
             events.iter().try_for_each(|event| self.share_gaps(event, revisions))

@@ -41,15 +41,17 @@ impl Store {
 }
 
 fn label(lateness: Lateness) -> Option<Spelt<Overdue>> {
-    if lateness == Lateness::Unconfirmed {
-        return Some(Spelt(Overdue::Unconfirmed));
+    match lateness {
+        Lateness::Unconfirmed => return Some(Spelt(Overdue::Unconfirmed)),
+        Lateness::Untimed => return Some(Spelt(Overdue::Untimed)),
+        _ => {}
     }
     Some(Spelt(match lateness.overdue_by()? {
         OverdueBy::Device => Overdue::Device,
         OverdueBy::Gateway => Overdue::Gateway,
         OverdueBy::DeviceAndGateway => Overdue::DeviceAndGateway,
-        OverdueBy::Date => Overdue::Date,
-        OverdueBy::Age => Overdue::Age,
+        OverdueBy::Date | OverdueBy::LeastDate => Overdue::Date,
+        OverdueBy::Age | OverdueBy::LeastAge => Overdue::Age,
     }))
 }
 

@@ -56,6 +56,10 @@ impl Store {
         )
     }
 
+    pub fn secret(&self) -> rusqlite::Result<Option<[u8; 32]>> {
+        Ok(self.value("SELECT secret FROM profile", [])?.flatten())
+    }
+
     pub fn set_plan(&self, plan: &[u8]) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET plan = ?", [plan])
     }
@@ -85,6 +89,19 @@ impl Store {
 
     pub fn set_moved_out(&self, is_moved_out: bool) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET is_moved_out = ?", [is_moved_out])
+    }
+
+    /// It is made at the first start that has the room.
+    pub fn device_name(&self) -> rusqlite::Result<Option<Vec<u8>>> {
+        let read = || self.value("SELECT name FROM device", []);
+        if read()?.is_none() {
+            let _ = self.run("INSERT INTO device VALUES (?)", [crate::random::<16>()]);
+        }
+        read()
+    }
+
+    pub fn forget_device_name(&self) -> rusqlite::Result<()> {
+        self.run("DELETE FROM device", [])
     }
 
     pub fn finish_restore(&self) -> rusqlite::Result<()> {

@@ -5,12 +5,15 @@ use std::time::Duration;
 use harbor_bundle::ResidentKey;
 use harbor_client::{CallId, Draft, MessageId};
 
-use super::{Known, Store};
-use crate::api::{Label, Message, PAGE_ROWS, Pin, Section};
+use super::{Known, Spelt, Store};
+use crate::api::{Label, Message, Only, PAGE_ROWS, Pin, Section};
 use crate::party;
 
 /// A dispatcher marks only the calls that are shown with the buttons, and then sees the next.
-const MOST_SHOWN: u32 = PAGE_ROWS as u32;
+const MOST_SHOWN: u32 = harbor_client::MOST_WORDS as u32;
+
+/// In one answer to a script, which is then about a megabyte.
+const MOST_LISTED: u32 = 1000;
 
 /// The two clocks are not read at the same moment, and a call's time of writing is to the second.
 const LEAST_STEP_MS: i64 = 1000;
@@ -27,18 +30,46 @@ const IS_OVER: &str =
     "(call ->> 'stage' IN ('closed', 'expired') OR call ->> 'stage' IN ('shown', 'taken') AND at_ms < ?2)";
 
 impl Store {
-    /// Of a dispatcher's own callers, those with new words come first.
-    pub fn queue(&self, section: Section, skip: u32) -> rusqlite::Result<Vec<Known>> {
+    /// By rank, and then by age. Of a dispatcher's own callers, those with new words come first.
+    pub fn queue(&self, section: Section, only: Option<Only>, skip: u32) -> rusqlite::Result<Vec<Known>> {
         let holder = match section {
             Section::New => 0,
             Section::Taken => 1,
             Section::Mine => 2,
         };
+        let (rank, need) = match only {
+            Some(Only::Rank(rank)) => (Some(rank as u8), None),
+            Some(Only::Need(need)) => (None, Some(Spelt(need))),
+            None => (None, None),
+        };
+        let open = "FROM message INDEXED BY message_open WHERE contact = callers.contact AND is_open";
         let sql = format!(
-            "SELECT unhex(contact) FROM ({CALLERS}) WHERE holder = ? ORDER BY has_untaken DESC, since_ms, first LIMIT ? OFFSET ?"
+            "SELECT unhex(contact), (SELECT min(CASE call ->> 'rank' WHEN 'life' THEN 0 WHEN 'lesser' THEN 2 ELSE 1 END) {open}) AS rank
+            FROM ({CALLERS}) AS callers WHERE holder = ?1 AND (?2 IS NULL OR rank = ?2)
+            AND (?3 IS NULL OR EXISTS (SELECT 1 {open} AND call ->> 'need' = ?3))
+            ORDER BY has_untaken DESC, rank, since_ms, first LIMIT ?4 OFFSET ?5"
         );
-        let keys = self.rows(&sql, (holder, PAGE_ROWS as i64, skip), |row| row.get(0).map(ResidentKey))?;
+        let keys =
+            self.rows(&sql, (holder, rank, need, PAGE_ROWS as i64, skip), |row| row.get(0).map(ResidentKey))?;
         keys.iter().filter_map(|key| self.contact(key).transpose()).collect()
+    }
+
+    pub fn calls_after(&self, id: i64, with_closed: bool) -> rusqlite::Result<Vec<Message>> {
+        let clause = "is_emergency AND state = 'received' AND id > ? AND (? OR is_open) ORDER BY id LIMIT ?";
+        self.messages_where(clause, (id, with_closed, MOST_LISTED))
+    }
+
+    /// A page of all who have ever called, in the order in which they first did.
+    pub fn callers(&self, skip: u32) -> rusqlite::Result<Vec<Known>> {
+        let sql = "SELECT unhex(contact) FROM message WHERE is_emergency AND state = 'received'
+            GROUP BY contact ORDER BY min(id) LIMIT ? OFFSET ?";
+        let keys = self.rows(sql, (PAGE_ROWS as i64, skip), |row| row.get(0).map(ResidentKey))?;
+        keys.iter().filter_map(|key| self.contact(key).transpose()).collect()
+    }
+
+    pub fn lines_of_calls(&self, key: &ResidentKey, with_replies: bool) -> rusqlite::Result<Vec<Message>> {
+        let clause = "contact = ? AND (is_emergency AND state = 'received' OR ? AND text IS NOT NULL) ORDER BY shown_place";
+        self.messages_where(clause, (hex::encode(key.0), with_replies))
     }
 
     /// The first, any that are taken, and the latest.
@@ -146,15 +177,16 @@ impl Store {
         self.rows(sql, (hex::encode(key.0), revision), |row| row.get(0))
     }
 
-    /// Each caller is where they last said, or else at their gateway, which `at_node` places.
+    /// Each caller is where they last said, unless that was days before their call, or else at their gateway, which `at_node` places.
     pub fn pins(&self, at_node: impl Fn(u32) -> Option<[f64; 2]>) -> rusqlite::Result<Vec<Pin>> {
         let sql = format!(
-            "SELECT key, callers.holder, home, call ->> '$.position.east_km', call ->> '$.position.north_km'
+            "SELECT key, callers.holder, home, coalesce(call ->> '$.position.east_km', call ->> '$.earlier_position.place.east_km'),
+                coalesce(call ->> '$.position.north_km', call ->> '$.earlier_position.place.north_km')
             FROM ({CALLERS}) AS callers JOIN contact ON key = callers.contact
             LEFT JOIN message ON id = (SELECT id FROM message INDEXED BY message_open WHERE contact = key AND is_open
-                AND call ->> 'position' IS NOT NULL ORDER BY written_at_ms - clock_ahead_ms DESC LIMIT 1) ORDER BY since_ms"
+                AND (call ->> 'position' IS NOT NULL OR written_at_ms - (call ->> '$.earlier_position.written_at_ms') < ?) ORDER BY written_at_ms - clock_ahead_ms DESC LIMIT 1) ORDER BY since_ms"
         );
-        let pins = self.rows(&sql, [], |row| {
+        let pins = self.rows(&sql, [Draft::DEFAULT_LIFETIME.as_millis() as i64], |row| {
             let (contact, holder, home, east_km, north_km) =
                 <(String, u8, u32, Option<f64>, Option<f64>)>::try_from(row)?;
             let exact = east_km.zip(north_km).map(<[f64; 2]>::from);

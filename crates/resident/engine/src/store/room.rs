@@ -24,6 +24,16 @@ pub trait Reserve {
     /// Takes whatever room there is now, where others could.
     fn take_back(&mut self) {}
 
+    /// Makes it whole if the database's free pages can do that.
+    fn refill(&mut self) {
+        self.take_back();
+    }
+
+    /// Whether it is a part of the database, which must then keep its free pages.
+    fn is_in_database(&self) -> bool {
+        true
+    }
+
     /// Whether writing over a part of the database takes no new room.
     fn can_overwrite(&self) -> bool {
         true
@@ -108,6 +118,13 @@ const RECOVERED_SHARE: f32 = 0.75;
 /// Receipts and emergencies that found no room are taken again once they may borrow this much, which is several commits' worth.
 const RECEIPTS_SHARE: f32 = 0.125;
 
+/// So many free pages of the database are room for the largest file, however full its device is.
+const AMPLE_FREE_BYTES: i64 = 18 << 20;
+/// Fewer are soon used again, and are not worth giving back to the device.
+const SPARE_FREE_BYTES: i64 = 1 << 20;
+/// Moving so many pages needs only a small journal.
+const PAGES_A_STEP: u32 = 64;
+
 pub(super) struct Space {
     reserve: RefCell<Box<dyn Reserve>>,
     room: Cell<Room>,
@@ -118,6 +135,8 @@ pub(super) struct Space {
     is_optional: Cell<bool>,
     /// The greatest need that has found no room, until the reserve has recovered.
     unmet: Cell<Option<Need>>,
+    /// The free bytes that were left when the database last tried to shrink.
+    kept_bytes: Cell<i64>,
 }
 
 impl Space {
@@ -138,6 +157,7 @@ impl Space {
             has_answer: Cell::new(false),
             is_optional: Cell::new(false),
             unmet: Cell::new(None),
+            kept_bytes: Cell::new(0),
         }
     }
 }
@@ -216,14 +236,20 @@ impl Store {
 
     /// Looks whether room has been freed.
     pub fn review_room(&self) {
+        let _ = self.shrink();
         if self.room() != Room::Ample {
             let mut reserve = self.space.reserve.borrow_mut();
             if reserve.top_up() {
                 self.space.room.set(Room::Ample);
             } else {
-                reserve.take_back();
+                let has_pages = self.free_bytes().is_ok_and(|it| it >= AMPLE_FREE_BYTES);
+                if has_pages {
+                    reserve.refill()
+                } else {
+                    reserve.take_back()
+                }
                 if reserve.left() >= RECOVERED_SHARE {
-                    self.space.room.set(Room::NoFiles);
+                    self.space.room.set(if has_pages { Room::Ample } else { Room::NoFiles });
                 }
             }
         }
@@ -233,6 +259,35 @@ impl Store {
         if self.room() == Room::Ample {
             let _ = self.wipe();
         }
+    }
+
+    fn setting(&self, name: &str) -> rusqlite::Result<i64> {
+        self.db.pragma_query_value(None, name, |row| row.get(0))
+    }
+
+    fn free_bytes(&self) -> rusqlite::Result<i64> {
+        Ok(self.setting("freelist_count")? * self.setting("page_size")?)
+    }
+
+    /// Gives the pages of what has been erased back to the device, once they are overwritten.
+    pub(super) fn shrink(&self) -> rusqlite::Result<()> {
+        let kept = &self.space.kept_bytes;
+        kept.set(kept.get().min(self.free_bytes()?));
+        if self.space.reserve.borrow().is_in_database() || self.free_bytes()? < kept.get() + SPARE_FREE_BYTES
+        {
+            return Ok(());
+        }
+        kept.set(self.free_bytes()?);
+        self.wipe()?;
+        if self.setting("auto_vacuum")? == 0 {
+            // Releases up to 0.6.0 made a database that must be written anew for that, which a full device can't do.
+            return if self.room() == Room::Ample { self.db.execute_batch("VACUUM") } else { Ok(()) };
+        }
+        while self.free_bytes()? > 0 {
+            let step = format!("PRAGMA incremental_vacuum({PAGES_A_STEP})");
+            self.transact(Need::Upkeep, &mut || self.rows(&step, [], |_| Ok(())).map(drop))?;
+        }
+        Ok(())
     }
 
     /// One transaction, which is tried again for as long as room can be made for it.
@@ -304,11 +359,10 @@ impl Store {
         if self.value::<i64>("SELECT 1 FROM unwiped", [])?.is_none() {
             return Ok(());
         }
-        let setting = |name| self.db.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
         // Each page of a long value begins with the number of the next.
-        let page_bytes = setting("page_size")? - 4;
+        let page_bytes = self.setting("page_size")? - 4;
         self.without_overwriting(Need::Upkeep, &mut || {
-            while let pages @ 1.. = setting("freelist_count")? {
+            while let pages @ 1.. = self.setting("freelist_count")? {
                 self.run("INSERT INTO unwiped VALUES (zeroblob(?))", [pages.min(4096) * page_bytes])?;
             }
             Ok(())

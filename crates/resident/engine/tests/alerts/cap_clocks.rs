@@ -403,3 +403,15 @@ fn a_long_warning_stays_cancelled_for_as_long_as_its_file_runs() {
         assert_eq!(desk.engine.handle_command(later, file("boil", 10, "Alert")).is_err(), is_cancelled);
     }
 }
+
+/// A slow gateway that is alone and a fast laptop give the app the same readings.
+#[test]
+fn a_fresh_file_that_has_expired_by_one_of_two_clocks_says_that_it_may_be_out_of_date() {
+    for (expires, is_unsure) in [("15T06", true), ("15T09", false)] {
+        let (mut desk, mut ana) =
+            coast_at(Instant::ZERO + (WALL - Instant::ZERO - Duration::from_secs(4 * 3600)));
+        desk.ask(dated_file(1, None, ["15T04", expires])).unwrap();
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.engine.status().alerts[0].is_time_unsure, is_unsure);
+    }
+}

@@ -116,7 +116,14 @@ fn upgraded(is_cancelled: bool) -> App {
     let (mut desk, _) = coast();
     let draft = |thread, text: &str| {
         let wordings = vec![Wording { language: "en".into(), text: text.into() }];
-        AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area: Vec::new() }
+        AlertDraft {
+            thread,
+            wordings,
+            lifetime_s: 3600,
+            is_test: false,
+            area: Vec::new(),
+            ..Default::default()
+        }
     };
     // It issues both at ten past seven.
     let mut ask = |command| {

@@ -166,7 +166,14 @@ fn in_force(app: &App) -> Vec<&str> {
 
 fn reword(desk: &mut App, thread: u32, text: &str, area: Vec<Shape>) {
     let wordings = vec![Wording { language: "en".into(), text: text.into() }];
-    let draft = AlertDraft { thread: Some(thread), wordings, lifetime_s: 7200, is_test: false, area };
+    let draft = AlertDraft {
+        thread: Some(thread),
+        wordings,
+        lifetime_s: 7200,
+        is_test: false,
+        area,
+        ..Default::default()
+    };
     desk.ask(Command::IssueAlert { draft }).unwrap();
 }
 
@@ -339,7 +346,7 @@ fn spread_as_release_0_5(apps: &mut [App]) {
         let Traffic::Packet(ToApp::Bulletin(Bulletin::Alert { signed, age, oldest })) = issued else {
             panic!("it is an alert")
         };
-        let mut alert = harbor_alert::Alert::decode(&signed[1..signed.len() - 64]).unwrap();
+        let mut alert = harbor_alert::Alert::decode(signed[0], &signed[1..signed.len() - 64]).unwrap();
         alert.extras.source = alert.extras.source.map(harbor_alert::Source::without_dossier);
         let signed = harbor_alert::Signed::new(&key, alert).unwrap().bytes().clone();
         for app in &mut apps[1..] {

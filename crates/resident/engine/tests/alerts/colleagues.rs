@@ -39,7 +39,7 @@ fn write(app: &mut App, thread: Option<u32>, text: &str) -> Result<u32, Problem>
 
 fn write_to(app: &mut App, thread: Option<u32>, text: &str, area: Vec<Shape>) -> Result<u32, Problem> {
     let wordings = vec![Wording { language: "en".into(), text: text.into() }];
-    let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area };
+    let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area, ..Default::default() };
     app.ask(Command::IssueAlert { draft })?;
     Ok(app.engine.status().alerts[0].thread)
 }
@@ -304,7 +304,8 @@ fn an_alert_that_was_read_as_the_end_of_a_warning_is_news_where_it_has_moved() {
         let thread = apps[0].engine.status().alerts.first().map(|it| it.thread);
         let wordings = vec![Wording { language: "en".into(), text: format!("Leave the {node}") }];
         let area = vec![Shape::Near { node: node.into(), km: 0.0 }];
-        let draft = AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area };
+        let draft =
+            AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area, ..Default::default() };
         apps[0].ask(Command::IssueAlert { draft }).unwrap();
         spread(&mut apps);
     }

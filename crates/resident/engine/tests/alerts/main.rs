@@ -4,6 +4,8 @@
 #[cfg(feature = "cap")]
 mod cap_clocks;
 #[cfg(feature = "cap")]
+mod cap_elements;
+#[cfg(feature = "cap")]
 mod cap_incidents;
 #[cfg(feature = "cap")]
 mod cap_intents;
@@ -138,7 +140,14 @@ fn coast_at(unix: Instant) -> (App, App) {
 fn a_full_device_shows_an_alert_keeps_its_link_and_writes_the_alert_once_it_can() {
     let (mut desk, mut ana) = coast();
     let wordings = vec![Wording { language: "en".into(), text: "Leave now".into() }];
-    let draft = AlertDraft { thread: None, wordings, lifetime_s: 3600, is_test: false, area: Vec::new() };
+    let draft = AlertDraft {
+        thread: None,
+        wordings,
+        lifetime_s: 3600,
+        is_test: false,
+        area: Vec::new(),
+        ..Default::default()
+    };
     desk.ask(Command::IssueAlert { draft }).unwrap();
     let fill = "CREATE TRIGGER full BEFORE INSERT ON record BEGIN SELECT RAISE(ABORT, 'no room'); END";
     ana.database.1.execute_batch(fill).unwrap();
@@ -192,8 +201,33 @@ fn an_alert_near_one_gateway_warns_no_other_in_a_plan_that_gives_no_places() {
             vec![Wording { language: "en".into(), text: "Leave".into() }],
             vec![Shape::Near { node: "north".into(), km }],
         );
-        let draft = AlertDraft { thread: None, wordings, lifetime_s: 3600, is_test: false, area };
+        let draft = AlertDraft {
+            thread: None,
+            wordings,
+            lifetime_s: 3600,
+            is_test: false,
+            area,
+            ..Default::default()
+        };
         assert_eq!(desk.ask(Command::IssueAlert { draft }).is_ok(), km == 0.0);
     }
     assert_eq!(Vec::from_iter(desk.engine.status().alerts.iter().map(|alert| &alert.nodes[..])), [["north"]]);
+}
+
+#[test]
+fn an_alert_says_that_it_is_from_a_former_alerter() {
+    let (mut desk, mut ana) = coast();
+    let wordings = vec![Wording { language: "en".into(), text: "Leave now".into() }];
+    desk.ask(Command::IssueAlert {
+        draft: AlertDraft { wordings, lifetime_s: 3600, ..AlertDraft::default() },
+    })
+    .unwrap();
+    ana.engine.handle_traffic(NOW, desk.issued());
+    assert!(!ana.engine.status().alerts[0].is_from_former_alerter);
+    let mut plan = ana.plan.clone();
+    (plan.region.alerters, plan.serial) = (Vec::new(), plan.serial + 1);
+    plan.keep_former([&ana.plan]);
+    ana.take(&plan);
+    let alert = &ana.engine.status().alerts[0];
+    assert_eq!((alert.state, alert.is_from_former_alerter), (AlertState::Current, true));
 }

@@ -349,6 +349,12 @@ fn a_seeded_call_ends_closed_at_every_desk_that_has_it_or_else_with_a_person() {
 
 #[test]
 fn a_colleague_hears_of_a_close_though_open_calls_fill_their_part_of_a_small_store() {
+    for closed in ["call 0", "call 39"] {
+        [false, true].into_iter().for_each(|restarts| close_in_a_small_store(closed, restarts));
+    }
+}
+
+fn close_in_a_small_store(closed: &str, restarts: bool) {
     let mut county =
         County::new("name = 'small'\nnode = [{ name = 'hall', kind = 'gateway', storage_mib = 0.15 }]");
     let [maria, olga] = ["Maria", "Olga"].map(|name| county.settle(name, HALL));
@@ -362,10 +368,19 @@ fn a_colleague_hears_of_a_close_though_open_calls_fill_their_part_of_a_small_sto
         county.stop(caller);
     }
     county.stop(olga);
-    county.mark(maria, "call 0", Mark::Closed);
+    county.mark(maria, closed, Mark::Closed);
+    county.run_s(5);
+    // Its gateway goes on writing, so whatever it has removed from its disk stays removed.
+    for words in ["call 1", "call 2"] {
+        county.reply(maria, words, "We are coming");
+    }
     county.stop(maria);
     county.run_s(15);
+    if restarts {
+        county.kill_node(HALL);
+        county.start_node(HALL);
+    }
     county.start(olga);
     county.run_s(5);
-    assert_eq!(county.stage(olga, "call 0"), Some(Stage::Closed));
+    assert_eq!(county.stage(olga, closed), Some(Stage::Closed), "{closed}, {restarts}");
 }

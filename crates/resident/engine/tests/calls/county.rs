@@ -458,11 +458,15 @@ impl County {
     }
 
     pub fn restore_with_plan(&mut self, who: usize, backup: Base64, has_plan_first: bool) {
+        self.erase_device(who);
+        has_plan_first.then(|| self.hand_plan_to(who));
+        self.order(who, Command::Restore { backup, passphrase: "correct horse".into() });
+    }
+
+    pub fn erase_device(&mut self, who: usize) {
         self.stop(who);
         self.apps[who].database = Self::new_database();
         self.open(who);
-        has_plan_first.then(|| self.hand_plan_to(who));
-        self.order(who, Command::Restore { backup, passphrase: "correct horse".into() });
     }
 
     pub fn ask<T: DeserializeOwned>(&mut self, who: usize, command: Command) -> Result<T, Problem> {
@@ -603,8 +607,13 @@ impl County {
     }
 
     pub fn call_as(&mut self, who: usize, words: &str, with_name: bool) -> Message {
-        let command =
-            Command::Call { label: Label::random(), words: words.into(), with_name, position: None };
+        let command = Command::Call {
+            label: Label::random(),
+            words: words.into(),
+            with_name,
+            position: None,
+            details: Default::default(),
+        };
         let message = self.ask(who, command).unwrap();
         self.run_s(1);
         message
@@ -703,7 +712,7 @@ impl County {
 
     /// The words of each row of a part of a desk's queue.
     pub fn queue(&mut self, who: usize, section: Section) -> Vec<Vec<String>> {
-        let rows: Vec<Conversation> = self.ask(who, Command::Queue { section, skip: 0 }).unwrap();
+        let rows: Vec<Conversation> = self.ask(who, Command::Queue { section, skip: 0, only: None }).unwrap();
         rows.into_iter().map(|row| row.calls.into_iter().filter_map(|call| call.text).collect()).collect()
     }
 }

@@ -208,8 +208,7 @@ fn a_call_is_whole_at_another_desk_though_its_callers_folder_was_put_back_unnoti
 }
 
 #[test]
-#[should_panic(expected = "the second desk lacks her first words")]
-fn known_issue_a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches() {
+fn a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches() {
     call_again_beside_another_desk(long_county_at(64_000));
 }
 

@@ -217,3 +217,48 @@ fn a_desk_with_slow_clocks_reads_undated_words_in_order() {
     county.start(dev);
     assert_eq!(county.thread(dev, &words[0]), words);
 }
+
+#[test]
+fn a_lone_gateway_that_is_a_day_slow_backdates_no_call_for_a_later_shift() {
+    let mut county =
+        County::new("name = 'lone'\nnode = [{ name = 'hall', kind = 'gateway', storage_mib = 64 }]");
+    let [maria, olga, ana] = ["Maria", "Olga", "Ana"].map(|name| county.settle(name, HALL));
+    [maria, olga].into_iter().for_each(|who| county.list(who));
+    county.gateways_behind = std::time::Duration::from_secs(86_400);
+    county.begin();
+    county.stop(olga);
+    county.call(ana, "help");
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.run_s(600);
+    county.kill_node(HALL);
+    county.gateways_behind = std::time::Duration::ZERO;
+    county.start_node(HALL);
+    county.start(olga);
+    let call = county.shown(olga, "help").unwrap();
+    assert_eq!((call.at_ms - call.written_at_ms) / 60_000, 10);
+    assert!(call.call.unwrap().may_be_older, "a fast desk and a day's outage would look the same");
+}
+
+/// Ana's clock is wrong, so only Maria's desk dates her call. The gateway is right, and runs throughout.
+#[test]
+fn a_first_desk_that_is_fast_at_a_lone_gateway_makes_no_call_younger_for_a_later_shift() {
+    let [after_right, after_fast] = [0, 2].map(|hours_fast| {
+        let mut county =
+            County::new("name = 'lone'\nnode = [{ name = 'hall', kind = 'gateway', storage_mib = 64 }]");
+        let [maria, olga, ana] = ["Maria", "Olga", "Ana"].map(|name| county.settle(name, HALL));
+        [maria, olga].into_iter().for_each(|who| county.list(who));
+        county.apps[maria].wall_ahead = Duration::from_secs(hours_fast * 3600);
+        county.apps[ana].wall_ahead = Duration::from_secs(5 * 86_400);
+        county.begin();
+        county.stop(olga);
+        county.call(ana, "help");
+        [maria, ana].into_iter().for_each(|who| county.stop(who));
+        county.run_s(3 * 3600);
+        county.start(olga);
+        let call = county.shown(olga, "help").unwrap();
+        assert!(!call.call.unwrap().may_be_older);
+        (call.at_ms - call.written_at_ms) / 60_000
+    });
+    assert_eq!(after_right, 180, "the control");
+    assert_eq!(after_fast, 180, "the call is shown too young");
+}

@@ -3,6 +3,7 @@
 
 mod closes;
 mod county;
+mod crews;
 mod desk_texts;
 mod handovers;
 mod kin;
@@ -17,6 +18,7 @@ mod sticks;
 mod storms;
 mod stranded;
 mod successors;
+mod triage;
 mod upgrades;
 mod values;
 mod whole;

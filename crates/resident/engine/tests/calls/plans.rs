@@ -166,7 +166,13 @@ fn a_position_stays_where_it_is_on_earth_when_the_grid_moves() {
     county
         .ask::<Message>(
             ana,
-            Command::Call { label: Label(1), words: "help".into(), with_name: true, position },
+            Command::Call {
+                label: Label(1),
+                words: "help".into(),
+                with_name: true,
+                position,
+                details: Default::default(),
+            },
         )
         .unwrap();
     county.start(ana);

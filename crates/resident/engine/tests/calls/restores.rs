@@ -194,7 +194,13 @@ fn a_withheld_call_goes_again_as_nameless_as_it_was_and_with_its_position_while_
         county.leave(ana);
         let position = county.ask::<Plot>(ana, Command::Plot).unwrap().gateways[0].1.degrees;
         assert!(position.is_some());
-        let call = Command::Call { label: Label(-7), words: "help".into(), with_name: false, position };
+        let call = Command::Call {
+            label: Label(-7),
+            words: "help".into(),
+            with_name: false,
+            position,
+            details: Default::default(),
+        };
         let message = county.ask::<Message>(ana, call).unwrap().id;
         county.order(ana, Command::ShareName { is_shared: true });
         let backup = county.back_up(ana);

@@ -1,6 +1,6 @@
 //! A call that no person has is always somebody's to pass on.
 
-use harbor_engine::api::{Command, Mark, Stage};
+use harbor_engine::api::{Command, Mark, Section, Stage};
 
 use crate::county::*;
 
@@ -48,8 +48,7 @@ fn a_touch_at_either_colleagues_page_keeps_it_at_their_desk() {
 }
 
 #[test]
-#[should_panic(expected = "the idle desk lacks it")]
-fn known_issue_a_call_that_a_staffed_desk_leaves_for_an_hour_goes_to_an_idle_one() {
+fn a_call_that_a_staffed_desk_leaves_for_an_hour_goes_to_an_idle_one() {
     let (mut county, [maria, _, pat, ana]) = County::staffed();
     county.call(ana, "help");
     for _ in 0..90 {
@@ -57,6 +56,38 @@ fn known_issue_a_call_that_a_staffed_desk_leaves_for_an_hour_goes_to_an_idle_one
         [maria, pat].into_iter().for_each(|who| county.touch(who));
     }
     assert_eq!(county.stage(pat, "help"), Some(Stage::Shown), "the idle desk lacks it");
+}
+
+#[test]
+fn a_busy_desks_oldest_calls_go_to_another_as_fast_as_that_takes_them() {
+    let (mut county, [maria, _, pat, _]) = County::staffed();
+    let words = Vec::from_iter((0..7).map(|number| format!("call {number}")));
+    for words in &words {
+        let caller = county.settle("Caller", QUAY);
+        county.start(caller);
+        county.call(caller, words);
+    }
+    let work = |county: &mut County, seconds| {
+        (0..seconds / 2).for_each(|_| [maria, pat].into_iter().for_each(|who| county.touch(who)));
+        county.queue(pat, Section::New).concat()
+    };
+    assert!(work(&mut county, 90).is_empty(), "the first desk has its time");
+    assert_eq!(work(&mut county, 300), words[..4], "the second has no room for more");
+    words[..2].iter().for_each(|words| county.mark(pat, words, Mark::Taken));
+    assert_eq!(work(&mut county, 40), words[2..6]);
+    assert_eq!(county.standing(maria, &words[0]), by(Stage::Taken, "Pat"));
+    assert_eq!(county.queue(maria, Section::New).concat(), words[2..]);
+}
+
+#[test]
+fn a_call_that_a_staffed_desk_leaves_goes_to_one_whose_dispatcher_has_had_no_reason_to_touch_her_page() {
+    let (mut county, [maria, _, pat, ana]) = County::staffed();
+    county.call(ana, "help");
+    for _ in 0..27 {
+        county.run_s(39);
+        county.touch(maria);
+    }
+    assert_eq!(county.stage(pat, "help"), Some(Stage::Shown));
 }
 
 #[test]
@@ -153,6 +184,7 @@ fn a_closed_one_is_not_new_at_the_next_desk_when_its_callers_node_repeats_it() {
         words: "help".into(),
         with_name: true,
         position: None,
+        details: Default::default(),
     };
     county.ask::<serde_json::Value>(ana, call).unwrap();
     county.stop_once_saved(ana, "help");

@@ -68,7 +68,7 @@ fn a_restored_caller_with_no_fast_way_to_her_desk_gets_her_call_back() {
 }
 
 /// Maria closes a call that Pat shows too, and leaves the list before the stick brings him that.
-fn closed_by_one_who_has_left(is_take_carried: bool) -> Option<Stage> {
+fn closed_by_one_who_has_left(is_take_carried: bool) -> (Stage, Option<String>) {
     let (mut county, [maria, pat, ana]) = islands();
     county.call(ana, "help");
     county.carry(HALL, HILL);
@@ -78,16 +78,17 @@ fn closed_by_one_who_has_left(is_take_carried: bool) -> Option<Stage> {
     county.revoke(maria);
     county.run_s(30);
     county.carry(HALL, HILL);
-    county.stage(pat, "help")
+    let call = county.shown(pat, "help").unwrap().call.unwrap();
+    (call.stage, call.closed_by_former)
 }
 
 #[test]
 fn the_close_of_a_known_holder_stands_after_she_has_left() {
-    assert_eq!(closed_by_one_who_has_left(true), Some(Stage::Closed));
+    assert_eq!(closed_by_one_who_has_left(true), (Stage::Closed, None));
 }
 
+/// A thief with her key could have signed the same.
 #[test]
-#[should_panic(expected = "it is new")]
-fn known_issue_a_close_stands_that_is_heard_of_with_its_take_after_she_has_left() {
-    assert_eq!(closed_by_one_who_has_left(false), Some(Stage::Closed), "it is new");
+fn a_close_that_is_heard_of_with_its_take_after_she_has_left_is_shown_and_settles_nothing() {
+    assert_eq!(closed_by_one_who_has_left(false), (Stage::Shown, Some("Maria".into())));
 }

@@ -260,7 +260,13 @@ fn words_of_one_second_keep_their_order_for_a_colleague_who_gets_them_together()
     county.stop(dev);
     let all = Vec::from_iter((0..8).map(|number| number.to_string()));
     for words in all.clone() {
-        let call = Command::Call { label: Label::random(), words, with_name: true, position: None };
+        let call = Command::Call {
+            label: Label::random(),
+            words,
+            with_name: true,
+            position: None,
+            details: Default::default(),
+        };
         county.ask::<Message>(ana, call).unwrap();
         county.run(Duration::from_millis(20));
     }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::county::County;
 use crate::street::{ANA, BEN, CAI, NEED, NO_NEED, SAFE, street};
 
-fn relatives() -> County {
+pub fn relatives() -> County {
     let mut street = street();
     for (who, other) in [(ANA, BEN), (BEN, ANA)] {
         street.know(who, &[other]);
@@ -22,11 +22,11 @@ fn row_of_ben(street: &mut County) -> Value {
     json!(street.relative(ANA, "Ben"))
 }
 
-fn needs(street: &mut County) -> Value {
+pub fn needs(street: &mut County) -> Value {
     row_of_ben(street)["needs"].as_array().unwrap().iter().map(|it| it["text"].clone()).collect()
 }
 
-fn clear(street: &mut County, who: usize, contact: &str) {
+pub fn clear(street: &mut County, who: usize, contact: &str) {
     street.order(who, Command::Clear { contact: contact.into(), revision: None });
 }
 
@@ -325,7 +325,7 @@ fn a_repeated_need_replaces_no_words() {
     assert_eq!(lines.iter().filter(|it| it.state == State::Saved).count(), 3);
 }
 
-fn restore_ana(street: &mut County, backup: Base64) {
+pub fn restore_ana(street: &mut County, backup: Base64) {
     street.restore(ANA, backup);
     street.start(ANA);
     street.run_s(30);
@@ -355,28 +355,19 @@ fn an_app_that_is_put_back_unnoticed_ends_no_need_that_it_has_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "it has ended")]
-fn known_issue_an_app_that_is_put_back_unnoticed_at_another_gateway_ends_no_forgotten_need() {
+fn an_app_that_is_put_back_unnoticed_at_another_gateway_ends_no_forgotten_need() {
     put_back_ends_no_need(Some(crate::county::QUAY));
 }
 
 fn put_back_ends_no_need(elsewhere: Option<usize>) {
     let mut street = relatives();
     street.send_item(BEN, "Ana", NEED, "water");
-    street.stop(BEN);
-    let tables = "record contact message";
-    tables
-        .split(' ')
-        .for_each(|it| street.run_sql(BEN, &format!("CREATE TEMP TABLE old_{it} AS SELECT * FROM {it}")));
+    street.take_snapshot(BEN);
     street.start(BEN);
     street.send_item(BEN, "Ana", NEED, "insulin");
     street.run_s(100);
     let backup = street.back_up(ANA);
-    street.stop(BEN);
-    street.run_sql(BEN, "PRAGMA foreign_keys = OFF");
-    for it in tables.split(' ') {
-        street.run_sql(BEN, &format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it}"));
-    }
+    street.put_back(BEN);
     street.go(BEN, elsewhere.unwrap_or(street.apps[BEN].home));
     ["Hello", "Are you there?"].into_iter().for_each(|words| _ = street.say(BEN, "Ana", words));
     restore_ana(&mut street, backup);

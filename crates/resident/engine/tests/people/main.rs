@@ -5,9 +5,13 @@ mod cards;
 #[path = "../calls/county.rs"]
 #[allow(dead_code, reason = "the tests of calls use the rest")]
 mod county;
+mod doubts;
 mod family;
 mod full_device;
 mod groups;
 mod marks;
+mod passkey;
+mod postcards;
 mod random;
+mod register;
 mod street;

@@ -265,10 +265,21 @@ fn a_slow_roster_leaves_what_he_wrote_after_the_block_unfolded() {
     assert!(street.lines_with(ANA, "Ben").iter().all(|it| !it.may_be_from_block));
 }
 
+/// Her records and all that she can reach would be the same if she had blocked nobody.
 #[test]
-#[should_panic(expected = "it is shown")]
-fn known_issue_a_block_holds_after_a_restore_while_its_roster_is_out_of_reach() {
-    assert_eq!(before_the_roster_comes(false).has_read(ANA), ["Hello"], "it is shown");
+fn a_restored_app_says_that_it_may_lack_blocks_until_its_roster_comes() {
+    let mut street = before_the_roster_comes(false);
+    street.stop(ANA);
+    street.go(ANA, HILL);
+    assert!(street.has_read(ANA).len() == 2 && street.engine(ANA).status().may_lack_blocks);
+    [HALL, QUAY].into_iter().for_each(|node| street.start_node(node));
+    street.run_s(300);
+    assert!(street.has_read(ANA) == ["Hello"] && !street.engine(ANA).status().may_lack_blocks);
+
+    let backup = street.back_up(ANA);
+    street.restore(ANA, backup);
+    street.go(ANA, HILL);
+    assert!(!street.engine(ANA).status().may_lack_blocks, "her gateway had the roster");
 }
 
 #[test]
@@ -334,4 +345,30 @@ fn a_post_that_her_backup_lacks_gets_one_line_in_its_group() {
     street.run_s(5);
     let reports = |name| states(&mut street, ANA, name).iter().filter(|&&it| it == State::Forgotten).count();
     assert_eq!([&*group, "Ben", "Cai"].map(reports), [1, 0, 0]);
+}
+
+/// A browser has no name for its machine.
+#[test]
+fn a_phone_that_is_put_back_does_not_step_back_for_its_own_take_over() {
+    let mut street = street();
+    street.know(BEN, &[ANA]);
+    street.take_snapshot(ANA);
+    street.open(ANA);
+    [HALL, QUAY].into_iter().for_each(|node| street.kill_node(node));
+    street
+        .ask::<serde_json::Value>(ANA, Command::MoveOut { passphrase: "a long passphrase".into() })
+        .unwrap();
+    street.order(ANA, Command::UseHere);
+    street.go(ANA, HILL);
+    street.run_s(5);
+    street.put_back(ANA);
+    street.kill_node(HILL);
+    street.start_node(QUAY);
+    street.start(ANA);
+    [HALL, HILL].into_iter().for_each(|node| street.start_node(node));
+    street.start(BEN);
+    street.run_s(120);
+    street.say(BEN, "Ana", "Are you there?");
+    street.run_s(120);
+    assert_eq!(street.has_read(ANA), ["Are you there?"], "the only device has stepped back");
 }

@@ -15,6 +15,8 @@ pub const SAFE: Item = check_in(false, false);
 pub const NEED: Item = check_in(true, false);
 pub const NO_NEED: Item = check_in(false, true);
 
+const SNAPSHOT_TABLES: [&str; 3] = ["record", "contact", "message"];
+
 const fn check_in(needs_supplies: bool, replaces_need: bool) -> Item {
     Item::CheckIn { needs_supplies, people: None, replaces_need, repeats: None }
 }
@@ -107,6 +109,23 @@ impl County {
         let edit = Command::EditGroup { group: group.into(), name: name.map(Into::into), add, remove };
         self.ask::<Conversation>(who, edit).unwrap();
         self.run_s(10);
+    }
+
+    /// It stops the app, as does the next.
+    pub fn take_snapshot(&mut self, who: usize) {
+        self.stop(who);
+        for it in SNAPSHOT_TABLES {
+            self.run_sql(who, &format!("CREATE TEMP TABLE old_{it} AS SELECT * FROM {it}"));
+        }
+    }
+
+    /// The app has no sign of it.
+    pub fn put_back(&mut self, who: usize) {
+        self.stop(who);
+        self.run_sql(who, "PRAGMA foreign_keys = OFF");
+        for it in SNAPSHOT_TABLES {
+            self.run_sql(who, &format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it}"));
+        }
     }
 
     pub fn relative(&mut self, who: usize, name: &str) -> Relative {

@@ -200,6 +200,10 @@ impl Coast {
         Now { wall: self.now + EPOCH, steady: self.now }
     }
 
+    pub fn unix_s(&self) -> u64 {
+        (self.reading().wall - Instant::ZERO).as_secs()
+    }
+
     /// As a resident of Bay names it.
     pub fn network(&self, county: usize) -> String {
         if county == BAY { String::new() } else { hex::encode(self.division.parts[county].operator.id().0) }
@@ -254,6 +258,11 @@ impl Coast {
             _ => (self.reading(), Input::Guest(GuestCommand::AsGuest { network: network.into(), command })),
         };
         serde_json::from_value(self.people[who].device.handle_input(now, input).unwrap()).unwrap()
+    }
+
+    pub fn visit(&mut self, who: usize, county: usize) {
+        let (now, network) = (self.reading(), self.network(county));
+        self.people[who].device.handle_input(now, Input::Guest(GuestCommand::Visit { network })).unwrap();
     }
 
     /// Every line that someone has in a network.

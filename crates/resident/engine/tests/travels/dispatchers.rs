@@ -216,6 +216,72 @@ fn a_dispatcher_abroad_gets_the_plan_that_changes_the_key_for_calls() {
     }
 }
 
+/// Bea is on the road when the plan changes, so her home has nowhere to send it.
+fn change_plan_behind_bea(change: impl FnOnce(&mut Coast, usize)) -> (Coast, usize) {
+    let (mut coast, ana, _) = Coast::with_call(BAY, BAY);
+    coast.go(BEA, None);
+    change(&mut coast, ana);
+    coast.run_s(20);
+    coast.go(BEA, Some(MOOR));
+    coast.run_s(60);
+    (coast, ana)
+}
+
+#[test]
+fn a_dispatcher_abroad_sees_the_take_of_a_colleague_whom_her_plan_lacked() {
+    let (mut coast, _) = change_plan_behind_bea(|coast, ana| {
+        let cat = coast.appoint("Cat", &[ana]);
+        coast.go(cat, Some(BAY));
+        coast.run_s(10);
+        coast.mark(cat, Mark::Taken);
+        coast.go(cat, None);
+    });
+    assert_eq!(coast.stage(BEA), Some(Stage::Taken));
+}
+
+#[test]
+fn a_dispatcher_who_was_dropped_on_her_way_abroad_is_told() {
+    let (coast, _) =
+        change_plan_behind_bea(|coast, _| coast.sign(BAY, |plan| drop(plan.region.desks.remove(0))));
+    assert!(!coast.status(BEA).me.unwrap().is_desk, "her replies would still go");
+}
+
+/// The caller's app and her gateway both have the plan that drops Bea before the reply is written.
+#[test]
+fn a_dropped_dispatcher_abroad_cannot_reply_before_the_plan_has_crossed() {
+    let (mut coast, ana, _) = Coast::with_call(MOOR, BAY);
+    coast.sign(BAY, |plan| drop(plan.region.desks.remove(0)));
+    coast.hand_plan(ana, BAY);
+    assert_ne!(coast.status(BEA).plan, coast.status(ana).plan);
+    coast.reply(BEA, "A boat is coming");
+    coast.run_s(60);
+    assert!(!coast.status(BEA).me.unwrap().is_desk);
+    assert!(!coast.has(ana, "A boat is coming"), "a dropped dispatcher's reply is shown");
+}
+
+#[test]
+fn nor_can_she_close_the_call_for_its_caller() {
+    let (mut coast, ana, _) = Coast::with_call(MOOR, BAY);
+    coast.sign(BAY, |plan| drop(plan.region.desks.remove(0)));
+    coast.hand_plan(ana, BAY);
+    coast.mark(BEA, Mark::Closed);
+    coast.run_s(60);
+    assert_ne!(coast.stage(ana), Some(Stage::Closed));
+}
+
+#[test]
+fn a_reply_from_before_she_was_dropped_is_shown_as_a_former_dispatchers() {
+    let (mut coast, ana, _) = Coast::with_call(MOOR, BAY);
+    coast.go(ana, None);
+    coast.reply(BEA, "A boat is coming");
+    coast.sign(BAY, |plan| drop(plan.region.desks.remove(0)));
+    coast.hand_plan(ana, BAY);
+    coast.go(ana, Some(BAY));
+    coast.run_s(60);
+    let reply = coast.lines(ana, "").pop().unwrap();
+    assert_eq!((reply.text.as_deref(), reply.is_by_former), (Some("A boat is coming"), true));
+}
+
 /// `SEEDS=100..2100` plays others.
 #[test]
 fn whoever_works_alone_on_either_side_of_the_border_has_every_open_call_and_no_closed_one() {

@@ -1,13 +1,15 @@
 //! An evacuee's whole device among real nodes of several counties, in a time that the test controls.
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod alerts;
 mod coast;
 mod dispatchers;
+mod notices;
 mod random;
 
 use harbor_engine::api::{
-    Alert, AlertDraft, AlertState, Command, Content, Degrees, Detour, Label, Mark, Message, Placed, Stage,
-    Wording,
+    Alert, AlertDraft, AlertState, CallDetails, Command, Content, Degrees, Detour, Label, Mark, Message,
+    Placed, Stage, Wording,
 };
 use harbor_region::{Desk, NodeId, Role};
 
@@ -20,8 +22,13 @@ impl Coast {
     }
 
     fn call(&mut self, who: usize, words: &str) -> Message {
-        let call =
-            Command::Call { label: Label::random(), words: words.into(), with_name: true, position: None };
+        let call = Command::Call {
+            label: Label::random(),
+            words: words.into(),
+            with_name: true,
+            position: None,
+            details: Default::default(),
+        };
         self.ask(who, &self.desks(who), call)
     }
 
@@ -35,8 +42,14 @@ impl Coast {
 
     fn warn(&mut self, county: usize, words: &str) -> Alert {
         let wordings = vec![Wording { language: "en".into(), text: words.into() }];
-        let draft =
-            AlertDraft { thread: None, wordings, lifetime_s: 86_400, is_test: false, area: Vec::new() };
+        let draft = AlertDraft {
+            thread: None,
+            wordings,
+            lifetime_s: 86_400,
+            is_test: false,
+            area: Vec::new(),
+            ..Default::default()
+        };
         let alert = self.ask(county, "", Command::IssueAlert { draft });
         self.run_s(2);
         alert
@@ -101,7 +114,13 @@ fn an_old_call_from_the_road_keeps_its_words_its_position_and_its_time() {
     for words in ["Trapped".to_owned(), "Trapped! ".repeat(22)] {
         let (mut coast, ana) = Coast::new();
         let position = Some(Degrees { latitude: 44.31, longitude: -68.01 });
-        let call = Command::Call { label: Label::random(), words, with_name: false, position };
+        let call = Command::Call {
+            label: Label::random(),
+            words,
+            with_name: false,
+            position,
+            details: Default::default(),
+        };
         let written: Message = coast.ask(ana, "", call);
         coast.run_s(900);
         coast.go(ana, Some(HILL));
@@ -163,7 +182,13 @@ fn a_call_that_waits_for_her_own_desks_at_a_start_is_made_at_her_host_too() {
     coast.ask::<Message>(
         ana,
         "",
-        Command::Call { label: Label::random(), words: "Trapped".into(), with_name: false, position: None },
+        Command::Call {
+            label: Label::random(),
+            words: "Trapped".into(),
+            with_name: false,
+            position: None,
+            details: Default::default(),
+        },
     );
     coast.restart(ana);
     coast.go(ana, Some(HILL));
@@ -303,6 +328,47 @@ fn a_further_call_at_a_host_reaches_her_own_desk_while_that_has_her_open_call() 
 }
 
 #[test]
+fn a_call_to_a_county_with_no_treaty_waits_for_its_wifi_if_that_drops_while_she_types() {
+    let (mut coast, ana) = Coast::new();
+    [BAY, HILL].into_iter().for_each(|county| coast.sign(county, |plan| plan.region.treaties = None));
+    coast.hand_plan(ana, BAY);
+    coast.go(ana, Some(HILL));
+    assert!(coast.status(ana).visits.is_empty());
+    coast.go(ana, None);
+    coast.run_s(60);
+    coast.visit(ana, HILL);
+    let (label, details) = (Label::random(), CallDetails::default());
+    let call = Command::Call { label, words: "A fire".into(), with_name: false, position: None, details };
+    coast.ask::<Message>(ana, &coast.network(HILL), call);
+    coast.go(ana, Some(HILL));
+    coast.run_s(30);
+    assert_eq!(coast.texts(HILL, ""), ["A fire"]);
+}
+
+#[test]
+fn a_call_to_a_host_joins_her_open_call_at_home_as_she_chooses() {
+    for (with_name, is_wanted) in [(false, true), (true, false)] {
+        let (mut coast, ana) = Coast::joined();
+        coast.go(ana, Some(BAY));
+        coast.call(ana, "On the roof");
+        coast.run_s(2);
+        coast.go(ana, Some(HILL));
+        let details = CallDetails { tells_own_desk: Some(is_wanted), ..CallDetails::default() };
+        let call = Command::Call {
+            label: Label::random(),
+            words: "A fire".into(),
+            with_name,
+            position: None,
+            details,
+        };
+        coast.ask::<Message>(ana, &coast.network(HILL), call);
+        coast.run_s(5);
+        assert_eq!(coast.texts(BAY, "").len(), 1 + usize::from(is_wanted));
+        assert_eq!(coast.lines(HILL, "").remove(0).call.unwrap().name.is_some(), with_name);
+    }
+}
+
+#[test]
 fn a_call_to_a_host_that_has_no_name_joins_no_other_call_that_has_hers() {
     for with_name in [true, false] {
         let (mut coast, ana) = Coast::joined();
@@ -310,8 +376,13 @@ fn a_call_to_a_host_that_has_no_name_joins_no_other_call_that_has_hers() {
         coast.call(ana, "On the roof");
         coast.run_s(2);
         coast.go(ana, Some(HILL));
-        let call =
-            Command::Call { label: Label::random(), words: "A fire".into(), with_name, position: None };
+        let call = Command::Call {
+            label: Label::random(),
+            words: "A fire".into(),
+            with_name,
+            position: None,
+            details: Default::default(),
+        };
         coast.ask::<Message>(ana, &coast.network(HILL), call);
         coast.run_s(5);
         assert_eq!(coast.texts(BAY, "").len(), 1 + usize::from(with_name));

@@ -6,7 +6,8 @@ import { el, fill } from "../dom.js";
 import { encode, pickFiles } from "../files.js";
 import { t } from "../language.js";
 import { clock, sentence } from "../words.js";
-import { card, placesOf } from "./card.js";
+import { card } from "./card.js";
+import { placesOf, summary } from "./details.js";
 
 /** @import {AlertDraft, CapOrder} from "../types.js" */
 
@@ -41,7 +42,9 @@ async function showCapFile(blob, onIssued) {
       dialog.close();
       onIssued();
     };
-    return [form(describe(order), order.draft ? t("Send the alert") : t("Cancel the alert"), issue, "danger")];
+    if (order.draft) return [form(describe(order), t("Send the alert"), issue, "danger")];
+    if (order.cancels.length + order.lifts.length === 0) return [form(describe(order), t("Continue"), issue)];
+    return [form(describe(order), t("Cancel the alert"), issue, "danger")];
   };
   /** @returns {Promise<void>} */
   const refresh = async () => {
@@ -73,10 +76,11 @@ function askTime(times, answer) {
 }
 
 /** @param {CapOrder} order */
-function describe({ draft, further_drafts, cancels, lifts, cautions }) {
+function describe({ draft, further_drafts, cancels, lifts, leaves, cautions }) {
   return [
     ...(draft ? [draft, ...further_drafts].flatMap(describeDraft) : []),
     ...cautions.map((caution) => el("p", { className: "problem" }, sentence(caution))),
+    ...leaves.map((alert) => card(alert)),
     cancels.length > 0 && el("p", {}, t("It cancels:")),
     ...cancels.map((alert) => card(alert)),
     ...lifts.flatMap((alert) => [
@@ -87,8 +91,8 @@ function describe({ draft, further_drafts, cancels, lifts, cautions }) {
 }
 
 /** @param {AlertDraft} draft */
-function describeDraft({ thread, wordings, lifetime_s, is_test, area }) {
-  const details = [
+function describeDraft({ thread, wordings, lifetime_s, is_test, area, details }) {
+  const terms = [
     thread !== null && t("Update the alert"),
     is_test ? t("This is a drill.") : t("This is a real alert."),
     t("Until {time}", { time: clock(Date.now() + 1000 * lifetime_s) }),
@@ -99,8 +103,11 @@ function describeDraft({ thread, wordings, lifetime_s, is_test, area }) {
       ? `${t("This warns everyone near the file’s area.")} ${placesOf(nodes)}`
       : t("This warns everyone in {region}.", { region: status().region ?? "" });
   return [
-    ...wordings.map(({ language, text }) => el("p", { className: "words", lang: language, dir: "auto" }, text)),
-    el("p", { className: "hint" }, details.filter(Boolean).join(" · ")),
+    ...wordings.flatMap(({ language, text }, place) => [
+      summary(details, place),
+      el("p", { className: "words", lang: language, dir: "auto" }, text),
+    ]),
+    el("p", { className: "hint" }, terms.filter(Boolean).join(" · ")),
     el("p", {}, whom),
   ];
 }

@@ -1,14 +1,17 @@
 // What stands between a call's thread and its composer: for a caller how far the call has got, and for a
 // dispatcher its words, its place and the buttons that work it.
 
+import { ago } from "../ago.js";
 import { ask, status } from "../backend.js";
 import { copyButton, showConfirm } from "../dialogs/dialog.js";
 import { button, el, icon } from "../dom.js";
 import { t } from "../language.js";
 import { toast } from "../views/toast.js";
-import { ago, nameOf, sentence, summary } from "../words.js";
-import { showPlotDialog } from "./plot.js";
+import { nameOf, sentence, summary } from "../words.js";
+import { showSendCrew } from "./crews.js";
+import { deedLines, rankChooser, showAddNote, urgency } from "./triage.js";
 import { degrees, holders, leading, located, progress, standing, whereabouts } from "./words.js";
+import { screen } from "../screens.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {Conversation, Mark, Message} from "../types.js" */
@@ -54,13 +57,14 @@ export function dispatcherPanel(conversation, answer) {
   const { key, calls, open_emergencies } = conversation;
   const { isTaken, isMine, names, mood } = holders(calls);
   const [isDesk, call] = [Boolean(status().me?.is_desk), located(calls)];
-  const heading = [isDesk ? standing(calls) : t("Open emergency"), ago(calls[0].written_at_ms)];
+  const heading = [isDesk ? standing(calls) : t("Open emergency"), urgency(calls), ago(calls[0].written_at_ms)];
   if (open_emergencies > calls.length)
     heading.push(t("{count} more above", { count: open_emergencies - calls.length }));
   const words = el(
     "div",
     { className: "words", tabIndex: 0, role: "group", ariaLabel: t("Open emergency") },
     ...calls.map((each) => el("span", { dir: "auto" }, summary(each))),
+    ...deedLines(calls),
   );
   const close = (/** @type {string} */ text, className = "") =>
     answer(text, () => mark(conversation, "closed", t("Closed")), className);
@@ -68,9 +72,10 @@ export function dispatcherPanel(conversation, answer) {
     el(
       "div",
       { className: "call" },
-      el("strong", {}, heading.join(" · ")),
+      el("strong", {}, heading.filter(Boolean).join(" · ")),
       words,
       isDesk && call && place(key, call),
+      isDesk && tools(calls),
       ...(isDesk ? warnings(calls, names) : []),
     ),
   ];
@@ -103,9 +108,20 @@ export function dispatcherPanel(conversation, answer) {
   return { mood, parts: [...parts, ...buttons] };
 }
 
+/** @param {Message[]} calls */
+function tools(calls) {
+  return el(
+    "div",
+    { className: "place" },
+    rankChooser(calls),
+    button(t("Send a crew"), () => showSendCrew(calls[calls.length - 1]), "plain"),
+    button(t("Add a note"), () => showAddNote(calls[calls.length - 1]), "plain"),
+  );
+}
+
 /**
  * @param {string} key
- * @param {import("../types.js").Call} call
+ * @param {import("./words.js").Located} call
  */
 function place(key, call) {
   const position = call.position && degrees(call.position);
@@ -115,7 +131,7 @@ function place(key, call) {
     icon("pin"),
     el("span", {}, whereabouts(call)),
     position && Object.assign(copyButton(position, position, "plain"), { title: t("Copy") }),
-    button(t("Plot"), () => showPlotDialog(key), "plain"),
+    button(t("Plot"), async () => (await screen("plot")).showPlotDialog(key), "plain"),
   );
 }
 
@@ -128,6 +144,9 @@ function warnings(messages, names) {
   const elsewhere = calls.find((call) => call.elsewhere)?.elsewhere;
   return [
     names.length > 1 && t("Two dispatchers took this call without knowing of each other. Agree who keeps it."),
+    calls.some((call) => call.closed_by_former !== null) &&
+      t("A former dispatcher’s key closed this call. Anyone might have that key, so check with the caller."),
+    calls.some((call) => call.may_be_older) && t("Clocks disagreed, so this call may be older than it seems."),
     elsewhere
       ? t("{name}, at another desk, has this call too.", { name: elsewhere })
       : calls.some((call) => call.may_be_elsewhere) && t("Another desk may have this call too."),

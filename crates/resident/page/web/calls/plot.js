@@ -1,11 +1,12 @@
-// Callers and gateways on the plan's own grid, with north up. It needs no map tiles, and is a canvas so that
-// thousands of callers cost nothing. The queue has the same facts as text.
+// Callers and gateways on the plan's own grid, with north up. They are on a road map if there is one. It is a canvas
+// so that thousands of callers cost nothing. The queue has the same facts as text.
 
 import { ask, status } from "../backend.js";
 import { showDialog } from "../dialogs/dialog.js";
-import { coalesced, el, fill, tool } from "../dom.js";
+import { coalesced, el, fill, setText, tool } from "../dom.js";
 import { language, t } from "../language.js";
 import { openChat } from "../route.js";
+import { Underlay } from "./underlay.js";
 import { distance } from "./words.js";
 
 /** @import {Pin, Plot as Points} from "../types.js" */
@@ -48,13 +49,15 @@ export class Plot {
   #tools = el("div", { className: "tools" });
   element = el("div", { className: "plot" }, this.#canvas, this.#tools, this.#legend);
   /** @type {Points} */
-  #points = { gateways: [], callers: [] };
+  #points = { gateways: [], callers: [], origin: null };
   /** @type {{east: number, north: number, scale: number} | undefined} Until it is moved, it fits all. */
   #view;
   /** @type {Marker[]} */
   #markers = [];
   #resizes = new ResizeObserver(() => (this.draw(), refreshPlots()));
   #pointedOut;
+  #roads = new Underlay(() => this.draw());
+  #credit = el("span", { className: "credit" });
 
   /**
    * @param {string} [pointedOut]
@@ -121,6 +124,7 @@ export class Plot {
       entry("taken", t("Taken")),
       entry("ring", t("No position")),
       entry("gateway", t("Gateway")),
+      this.#credit,
     );
     const tools = [
       tool("plus", t("Zoom in"), () => this.#zoom(ZOOM_STEP)),
@@ -187,7 +191,7 @@ export class Plot {
   }
 
   draw() {
-    const [canvas, { gateways, callers }] = [this.#canvas, this.#points];
+    const [canvas, { gateways, callers, origin }] = [this.#canvas, this.#points];
     const { clientWidth: width, clientHeight: height } = canvas;
     if (width === 0 || gateways.length === 0) return;
     [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
@@ -202,9 +206,21 @@ export class Plot {
       x: width / 2 + (it.east_km - east) * scale,
       y: height / 2 - (it.north_km - north) * scale,
     });
+    if (origin) this.#roads.draw(pen, { origin, view: { east, north, scale }, width, height });
+    setText(this.#credit, this.#roads.credit);
     Object.assign(pen, { font: FONT, textAlign: "center", textBaseline: "middle" });
 
     this.#markers = markers(callers, at);
+    // Calls are drawn last, so that no name hides one.
+    Object.assign(pen, { fillStyle: ink, strokeStyle: page, lineWidth: 4, lineJoin: "round" });
+    const rings = new Map(
+      this.#markers.filter(({ pins }) => !pins[0].is_exact).map((it) => [`${it.x} ${it.y}`, it.radius]),
+    );
+    drawGateways(
+      pen,
+      gateways.map(([name, place]) => ({ name, ...at(place) })),
+      rings,
+    );
     for (const { x, y, radius, pins } of this.#markers) {
       const [colour, { is_exact }] = [pins.every((pin) => pin.is_taken) ? taken : fresh, pins[0]];
       Object.assign(pen, {
@@ -228,14 +244,6 @@ export class Plot {
       if (!is_exact) pen.fillText(String(pins.length), x, y + 1);
     }
     Object.assign(pen, { fillStyle: ink, strokeStyle: page, lineWidth: 4, lineJoin: "round" });
-    const rings = new Map(
-      this.#markers.filter(({ pins }) => !pins[0].is_exact).map((it) => [`${it.x} ${it.y}`, it.radius]),
-    );
-    drawGateways(
-      pen,
-      gateways.map(([name, place]) => ({ name, ...at(place) })),
-      rings,
-    );
     drawScale(pen, scale, height);
     const pointed = this.#markers.find(({ pins }) => pins.some(({ contact }) => contact === this.#pointedOut));
     if (!pointed) return;

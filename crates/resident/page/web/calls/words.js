@@ -1,9 +1,11 @@
 // A call's stage and place, in a caller's words and a dispatcher's.
 
+import { ago } from "../ago.js";
 import { hasStarted, status } from "../backend.js";
 import { locale, t } from "../language.js";
 
 /** @import {Call, Message, Place} from "../types.js" */
+/** @typedef {Call & {positionMs?: number}} Located It has the time of its position, if the caller has written since */
 
 export function whyWaiting() {
   return hasStarted() && status().network.pace === "displaced"
@@ -91,21 +93,38 @@ export function standing(messages) {
   const claimant = messages.find(({ call }) => call?.is_unconfirmed)?.call?.by[0];
   if (!isTaken && claimant)
     return `${t("New")} · ${t("Taken by {name}", { name: t("{name} (unconfirmed)", { name: claimant }) })}`;
+  const former = messages.map(({ call }) => call?.closed_by_former ?? null).find((name) => name !== null);
+  if (!isTaken && former !== undefined)
+    return `${t("New")} · ${t("Closed by {name}, who is no longer listed", { name: former || t("Unknown") })}`;
   if (!isTaken) return t("New");
   const holder = isMine ? t("Yours") : t("Taken by {name}", { name: names[0] ?? t("Unknown") });
   return hasNewWords ? `${t("New")} · ${holder}` : holder;
 }
 
 /**
- * The last that says where its caller is, or else the last.
+ * The last, with the last position that its caller has given.
  * @param {Message[]} messages
+ * @returns {Located | undefined}
  */
 export function located(messages) {
-  return (messages.findLast(({ call }) => call?.position) ?? messages.at(-1))?.call ?? undefined;
+  const [last, placed] = [messages.at(-1), messages.findLast(({ call }) => call?.position)];
+  if (!last?.call || last === placed) return last?.call ?? undefined;
+  const earlier = last.call.earlier_position;
+  const position = placed?.call?.position ?? earlier?.place ?? null;
+  return { ...last.call, position, positionMs: placed?.written_at_ms ?? earlier?.written_at_ms };
+}
+
+/** @param {Located} call */
+export function whereabouts(call) {
+  const { position, gateway, has_waited, positionMs } = call;
+  if (positionMs) return `${bearing(call)} · ${t("position from {time}", { time: ago(positionMs) })}`;
+  return has_waited && gateway && !position
+    ? t("Sent later through {gateway}, and perhaps written elsewhere", { gateway })
+    : bearing(call);
 }
 
 /** @param {Call} call */
-export function whereabouts({ position, gateway, gateway_position, is_unshared }) {
+function bearing({ position, gateway, gateway_position, is_unshared }) {
   if (!gateway) return position ? degrees(position) : "";
   if (!gateway_position)
     return [t("In another county: {name}", { name: gateway }), position && degrees(position)]
@@ -121,8 +140,8 @@ export function whereabouts({ position, gateway, gateway_position, is_unshared }
   });
 }
 
-/** @param {number} bearing In degrees, clockwise from north */
-export function wind(bearing) {
+/** @param {number} angle In degrees, clockwise from north */
+export function wind(angle) {
   const winds = [
     t("north"),
     t("northeast"),
@@ -133,7 +152,7 @@ export function wind(bearing) {
     t("west"),
     t("northwest"),
   ];
-  return winds.at(Math.round((bearing * winds.length) / 360) % winds.length) ?? "";
+  return winds.at(Math.round((angle * winds.length) / 360) % winds.length) ?? "";
 }
 
 /** @param {number} km */

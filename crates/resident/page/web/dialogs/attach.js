@@ -100,14 +100,16 @@ export async function showAttach(to, files) {
     try {
       // Each leaves the list as it goes, so that another try after a failure repeats none.
       for (const [item, sending] of waiting) {
-        if (!dialog.open || !items.includes(item)) continue;
+        // She has pressed Send, so going back to the conversation stops none.
+        if (!items.includes(item)) continue;
         await handOver(sending, await encode(version(item).blob));
         drop(item);
       }
     } catch (error) {
       if (dialog.open && !isLost()) throw error;
       dialog.close();
-      if (!isLost()) toast(`${t("Not sent")}. ${sentence(error)}`);
+      const names = items.map((it) => version(it).name).join(", ");
+      if (!isLost()) toast(`${t("Not sent")}: ${names}. ${sentence(error)}`);
     } finally {
       // Whichever page has the app next says which of them it lacks.
       waiting.forEach(isLost() ? interrupt : forget);

@@ -8,7 +8,7 @@ import { sentence } from "../words.js";
 
 /** @import {Child} from "../dom.js" */
 
-let lastId = 0;
+export { choice, field } from "./fields.js";
 
 /**
  * @param {string} title
@@ -24,27 +24,6 @@ export function showDialog(title, ...children) {
   dialog.showModal();
   keepHistory();
   return dialog;
-}
-
-/**
- * @param {string} label
- * @param {HTMLElement} control
- * @param {string | HTMLElement} [hint]
- */
-export function field(label, control, hint) {
-  control.id = `field-${++lastId}`;
-  const note = hint && el("div", { className: "hint", id: `hint-${lastId}` }, hint);
-  if (note) control.setAttribute("aria-describedby", note.id);
-  return el("div", { className: "field" }, el("label", { htmlFor: control.id }, label), control, note);
-}
-
-/**
- * @param {HTMLInputElement} input A checkbox or a radio button
- * @param {string} label
- * @param {string | HTMLElement} [note]
- */
-export function choice(input, label, note) {
-  return el("label", { className: "choice" }, input, el("bdi", {}, label), note && el("small", {}, note));
 }
 
 /**

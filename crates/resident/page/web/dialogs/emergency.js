@@ -2,16 +2,16 @@
 // that has no key for calls, it is an emergency text to the nearest desks.
 
 import { ask, newLabel, status, viewed } from "../backend.js";
+import { NeedChoice, count } from "../calls/fields.js";
 import { PositionChoice } from "../calls/position.js";
 import { el, fill } from "../dom.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
 import { openChat } from "../route.js";
-import { LONGEST_EMERGENCY_BYTES } from "../types.js";
 import { UNANSWERED, handOver, unanswered } from "../unstored.js";
 import { complain } from "../views/toast.js";
-import { callBy, describe, otherWay } from "../visits.js";
-import { bytesIn, nameOf, networkLine, sentence } from "../words.js";
+import { callBy, describe, isAnyInReach, leavesOwnDesk, otherWay } from "../visits.js";
+import { nameOf, networkLine, sentence } from "../words.js";
 import { choice, field, form, showDialog } from "./dialog.js";
 
 /** @import {Conversation} from "../types.js" */
@@ -34,13 +34,25 @@ let [showWay, isWayTaken] = [() => {}, () => false];
  */
 export async function keepEmergency(words, error) {
   if (error instanceof Error && error.cause === UNANSWERED) return;
-  if (!memo(DRAFT).includes(words)) setMemo(DRAFT, `${memo(DRAFT)}\n${words}`.trim());
-  await showEmergency();
+  await keepDraft(words);
   complain(`${t("Not sent")}. ${sentence(error)}`);
 }
 
-/** @param {Conversation} [open] The conversation that it was called from */
-export async function showEmergency(open) {
+/**
+ * Opens the dialog with words that were begun elsewhere.
+ * @param {string} words
+ * @param {import("../types.js").Need?} [need]
+ */
+export async function keepDraft(words, need) {
+  if (!memo(DRAFT).includes(words)) setMemo(DRAFT, `${memo(DRAFT)}\n${words}`.trim());
+  await showEmergency(undefined, need);
+}
+
+/**
+ * @param {Conversation} [open] The conversation that it was called from
+ * @param {import("../types.js").Need?} [need]
+ */
+export async function showEmergency(open, need = null) {
   const { desks, can_call, takes_positions, me } = status();
   const people = open
     ? [open]
@@ -84,7 +96,7 @@ export async function showEmergency(open) {
   }
   const boxes = recipients.map(({ key, checked }) => el("input", { type: "checkbox", value: key, checked }));
 
-  const text = el("textarea", { required: true, rows: 4, autofocus: true, dir: "auto", value: memo(DRAFT) });
+  const text = el("textarea", { required: true, rows: 3, autofocus: true, dir: "auto", value: memo(DRAFT) });
   text.placeholder = t("Who are you, where are you, and what has happened?");
   const counter = el("span", { className: "counter" });
   text.oninput = () => {
@@ -96,6 +108,10 @@ export async function showEmergency(open) {
   const withName = el("input", { type: "checkbox", checked: me?.shares_name !== false });
   const where = can_call && takes_positions && PositionChoice.isPossible() ? new PositionChoice() : undefined;
   const [takesWay, wayBox] = [el("input", { type: "checkbox", value: CALL }), el("div", { className: "note" })];
+  const [needs, tellsOwn] = [new NeedChoice(), el("input", { type: "checkbox", checked: true })];
+  needs.need = need;
+  const ownBox = Object.assign(choice(tellsOwn, t("Also add this to my open call at home")), { hidden: true });
+  const offerOwnDesk = async () => (ownBox.hidden = !(await leavesOwnDesk(takesWay.checked ? shownWay : undefined)));
   let hasChosenName = false;
   withName.onchange = () => (hasChosenName = true);
   showWay = () => {
@@ -104,8 +120,9 @@ export async function showEmergency(open) {
     fill(wayBox, el("p", {}, reason), choice(takesWay, action));
     // They have chosen only what their usual desks may know.
     if (!hasChosenName) withName.checked = !shownWay && me?.shares_name !== false;
+    offerOwnDesk();
   };
-  takesWay.onchange = refreshEmergency;
+  takesWay.onchange = () => (offerOwnDesk(), refreshEmergency());
   isWayTaken = () => takesWay.checked;
 
   const submit = async () => {
@@ -113,7 +130,8 @@ export async function showEmergency(open) {
     const chosen = [...boxes.filter((box) => !(way && box.value === CALL)), takesWay].filter((box) => box.checked);
     if (!words) throw new Error(text.placeholder);
     if (chosen.length === 0) throw new Error(t("Choose who gets it."));
-    const call = { label: newLabel(), words, with_name: withName.checked, position: where?.position ?? null };
+    const details = { need: needs.need, tells_own_desk: ownBox.hidden ? null : tellsOwn.checked };
+    const call = { label: newLabel(), words, with_name: withName.checked, position: where?.position ?? null, details };
     /** @type {string[]} */
     const failures = [];
     // One that fails stops no other, and another try repeats none that went or is still to go.
@@ -144,7 +162,9 @@ export async function showEmergency(open) {
     el("details", {}, el("summary", {}, t("Show more")), ...choices.splice(MOST_LISTED));
   const fields = [
     field(t("Emergency text"), text, counter),
+    (can_call || otherWay()) && needs.element,
     wayBox,
+    ownBox,
     (!can_call || recipients.length > 1 || me?.is_desk) &&
       el("fieldset", {}, el("legend", {}, t("Send to")), ...choices, more),
     can_call &&
@@ -167,16 +187,18 @@ export async function showEmergency(open) {
   shownWay = otherWay();
   showWay();
   refreshEmergency();
-  const dialog = showDialog(t("Emergency"), form(fields, t("Send emergency text"), submit, "danger"));
+  const dialog = showDialog(t("Emergency"), form(fields, t("Send emergency text"), submit, "danger call"));
   dialog.addEventListener("close", () => where?.stop());
 }
 
 export function refreshEmergency() {
-  if (JSON.stringify(otherWay()) !== JSON.stringify(shownWay)) {
+  // A Wi-Fi that drops while she types changes none of her choices.
+  const isDropped = shownWay?.by === "visit" && !isAnyInReach();
+  if (!isDropped && JSON.stringify(otherWay()) !== JSON.stringify(shownWay)) {
     shownWay = otherWay();
     showWay();
   }
-  const line = isWayTaken() ? el("span") : outlook();
+  const line = isWayTaken() && !isDropped ? el("span") : outlook();
   if (line.textContent !== outlookBox.textContent) fill(outlookBox, line);
 }
 
@@ -197,22 +219,4 @@ function outlook() {
   return network.pace === "no_path"
     ? el("div", {}, el("p", { className: "problem" }, networkLine(network)), hint)
     : hint;
-}
-
-/**
- * The limit is in bytes, of which a letter takes one to four, so the count goes by what is written so far.
- * @param {HTMLTextAreaElement} text
- * @param {HTMLElement} counter
- */
-function count(text, counter) {
-  const words = text.value.trim();
-  const bytes = bytesIn(words);
-  const letters = (LONGEST_EMERGENCY_BYTES - bytes) / (bytes / [...words].length || 1);
-  const isOver = letters < 0;
-  counter.textContent = isOver
-    ? t("Too long. Letters to remove: {count}", { count: Math.ceil(-letters) })
-    : t("Letters left: {count}", { count: Math.floor(letters) });
-  counter.classList.toggle("problem", isOver);
-  counter.ariaLive = isOver ? "polite" : "off";
-  text.setCustomValidity(isOver ? counter.textContent : "");
 }

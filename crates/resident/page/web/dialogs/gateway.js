@@ -27,6 +27,13 @@ export function showFind() {
         "Join the gateway’s Wi-Fi, and stay on it even if the phone says that it has no internet. Turn off mobile data and any VPN.",
       ),
     ),
+    el(
+      "p",
+      { className: "hint" },
+      t(
+        "The browser must be allowed to use the local network. Look in this site’s permissions, and on Android for “Nearby devices” in the browser’s app settings.",
+      ),
+    ),
     scan,
     form([field(t("Address on its poster"), address)], t("Look there"), submit),
   );

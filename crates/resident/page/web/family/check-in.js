@@ -10,7 +10,7 @@ import { MOST_PEOPLE } from "../types.js";
 import { nameOf, sentence } from "../words.js";
 import { walkUpRisk } from "./consent.js";
 import { people } from "./items.js";
-import { showFamily } from "./screen.js";
+import { screen } from "../screens.js";
 
 /** @import {Conversation, Item} from "../types.js" */
 
@@ -73,7 +73,7 @@ export async function showCheckIn(also) {
     });
     const ending = toEach(item.replaces_need ? unticked() : [], ({ key }) => sendOnce(key, { kind: "need_ended" }));
     await Promise.all([sending, ending, list.save(also)]);
-    await showFamily();
+    await (await screen("family")).showFamily();
     dialog.close();
   };
   const fields = [
@@ -93,7 +93,7 @@ export async function showCheckIn(also) {
   ];
   const body = form(fields, t("Send"), submit);
   const adjust = () => {
-    needBox.hidden = !isNeedRecalled && !relatives.some((it) => it.our_need);
+    needBox.hidden = !isNeedRecalled && !relatives.some((it) => it.our_need || it.is_ours_from_backup);
     others.hidden = !replacesNeed.checked || unticked().length === 0;
     const names = unticked().map(nameOf).join(", ");
     others.textContent = t("{names} will hear only that your earlier call for supplies is over.", { names });
@@ -154,7 +154,8 @@ function showNobody() {
   showDialog(
     t("Tell your family"),
     el("p", {}, t("You have no contacts yet. To reach someone, you need their card, or they need yours.")),
-    leading(t("Add a contact"), () => showAddContact(), "primary"),
+    leading(t("Post that I’m safe"), async () => (await screen("register")).showPost(), "primary"),
+    leading(t("Add a contact"), () => showAddContact()),
     leading(t("My card"), showMyCard),
   );
 }

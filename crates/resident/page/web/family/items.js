@@ -13,8 +13,20 @@ export function headline(item) {
     }
     case "ask":
       return t("Are you safe?");
+    case "missing":
+      return item.is_closed
+        ? t("The report about {name} ({who}) is closed", { name: item.name, who: item.who })
+        : t("Missing: {name} ({who})", { name: item.name, who: item.who });
+    case "postcard":
+    case "open_postcards":
+    case "post_fate":
+      return t("Postcard");
+    case "post_answer":
+      return item.is_partial ? t("Answer, without its file or its end") : t("Answer to a postcard");
     case "need_ended":
       return t("My earlier call for supplies is over");
+    case "earlier_emergency":
+      return t("My earlier emergency, sent again");
     case "position":
       return t("Position");
     case "card":
@@ -25,7 +37,18 @@ export function headline(item) {
 /** @param {Item} item */
 export function iconOf(item) {
   if (item.kind === "check_in") return item.needs_supplies ? "box" : "heart";
-  return { ask: "bell", need_ended: "check", position: "pin", card: "person" }[item.kind];
+  return {
+    ask: "bell",
+    missing: "person",
+    postcard: "chat",
+    open_postcards: "chat",
+    post_fate: "chat",
+    post_answer: "chat",
+    need_ended: "check",
+    earlier_emergency: "alert",
+    position: "pin",
+    card: "person",
+  }[item.kind];
 }
 
 /** @param {number} count */

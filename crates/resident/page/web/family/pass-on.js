@@ -12,7 +12,11 @@ import { withConsent } from "./consent.js";
 export async function showPassOn({ key, card, name: ours, is_named }) {
   const all = await ask("conversations", { search: "", skip: null });
   const others = all.filter(
-    (it) => it.key !== key && it.trust !== "blocked" && !["dispatch", "caller"].includes(it.party),
+    (it) =>
+      it.key !== key &&
+      it.trust !== "blocked" &&
+      !["dispatch", "caller", "outside"].includes(it.party) &&
+      it.group?.is_joined !== false,
   );
   const options = others.map((it) => el("option", { value: it.key }, nameOf(it)));
   const to = el("select", {}, el("option", { value: "" }), ...options);

@@ -1,5 +1,6 @@
 // The Family screen: each relative's latest word and its age, and whether they have the resident's.
 
+import { ago } from "../ago.js";
 import { ask, newLabel, status } from "../backend.js";
 import { showDialog } from "../dialogs/dialog.js";
 import { arrange, button, coalesced, el, fill, icon } from "../dom.js";
@@ -7,7 +8,7 @@ import { t } from "../language.js";
 import { openChat } from "../route.js";
 import { avatar } from "../views/avatar.js";
 import { showReach } from "../views/chat.js";
-import { ago, hasFailed, nameOf, ownState, summary } from "../words.js";
+import { hasFailed, nameOf, ownState, summary } from "../words.js";
 import { showCheckIn, showChooseFamily, toEach } from "./check-in.js";
 import { withConsent } from "./consent.js";
 import { headline, iconOf } from "./items.js";
@@ -77,7 +78,8 @@ function row(relative, dialog) {
   const safe = check_in?.item?.kind === "check_in" && !check_in.item.needs_supplies ? check_in : null;
   const words = latestFirst([...relative.needs, emergency ?? safe, heard]);
   const ours = latestFirst([...relative.our_needs.filter((it) => it.state !== "cancelled"), our_check_in]);
-  const mayAsk = conversation.consent !== "forbidden" && (is_worth_asking || !asked);
+  const isInDoubt = relative.is_from_backup || relative.is_from_block;
+  const mayAsk = conversation.consent !== "forbidden" && (is_worth_asking || !asked) && (isInDoubt || !is_asking);
   const item = el(
     "li",
     {},
@@ -86,16 +88,27 @@ function row(relative, dialog) {
       { className: "who" },
       avatar(conversation),
       fill(button("", open, "plain"), el("bdi", {}, nameOf(conversation))),
-      is_asking
-        ? button(t("Answer"), () => showCheckIn(conversation.key), "primary")
-        : mayAsk && button(t("Ask"), () => withConsent(conversation, () => askAfter(conversation))),
+      is_asking && button(t("Answer"), () => showCheckIn(conversation.key), "primary"),
+      mayAsk && button(t("Ask"), () => withConsent(conversation, () => askAfter(conversation))),
     ),
     relative.is_from_backup &&
-      el("p", { className: "note" }, t("This app was restored from a backup, so this may be out of date. Ask them.")),
+      el(
+        "p",
+        { className: "note" },
+        t("This app was restored, or another device had your identity, so this may be out of date."),
+      ),
+    relative.is_from_block &&
+      el(
+        "p",
+        { className: "note" },
+        t("Something that they sent while blocked was thrown away, so this may be out of date."),
+      ),
     ...words.map((it) => theirWord(it, relative.is_safe)),
     words.length === 0 && el("p", { className: "said" }, icon("clock"), t("No word yet")),
     conversation.is_walk_up && el("p", { className: "hint" }, `${t("Walk-up")} · ${t("This is less private")}`),
     ...[...ours, asked].map((it) => it && ourWord(it)),
+    relative.is_ours_from_backup &&
+      el("p", { className: "hint" }, t("They may still see a call of yours that this app’s backup lacks.")),
   );
   item.dataset.key = `${conversation.key} ${conversation.consent}`;
   return item;

@@ -82,6 +82,7 @@ function remarks({ is_me, is_contact, is_blocked, is_walk_up, standing }) {
     is_blocked && t("Blocked"),
     is_walk_up && t("Walk-up"),
     standing === "unaware" && t("You are not on their list"),
+    standing === "unlisted" && t("Says they are a member. Not confirmed"),
   ];
   return all.filter(Boolean).join(" · ");
 }
@@ -125,7 +126,9 @@ export const refreshGroup = (/** @type {Conversation} */ conversation) => draw(c
 export function showGroup(conversation, group, revision) {
   const [{ key, name }, { members, is_joined }] = [conversation, group];
   const row = (/** @type {Member} */ member) => {
-    const it = member.is_me ? el("span") : leading("", () => showMember(key, member, is_joined));
+    const it = member.is_me
+      ? el("span")
+      : leading("", () => showMember(key, member, is_joined && member.standing !== "unlisted"));
     it.append(el("bdi", {}, memberName(member)), el("small", {}, remarks(member)));
     return el("li", {}, it);
   };
@@ -135,17 +138,19 @@ export function showGroup(conversation, group, revision) {
     const warning = t("Its messages stay on this device. Only a member can add you again.");
     showConfirm(t("Leave this group?"), warning, t("Leave the group"), () => ask("leave_group", { group: key }));
   };
-  const [heading, list] = [el("h3", {}, headcount(group)), el("ul", { className: "members" }, ...members.map(row))];
-  let shown = JSON.stringify(members);
+  const everyone = (/** @type {Group} */ it) => [...it.members, ...it.claimants];
+  const heading = el("h3", {}, headcount(group));
+  const list = el("ul", { className: "members" }, ...everyone(group).map(row));
+  let shown = JSON.stringify(everyone(group));
   draw = (now) => {
     if (!dialog.open || now.key !== key || !now.group) return;
     if (now.group.is_joined !== is_joined || (now.name !== name && newName.value === name)) {
       dialog.close();
       showGroup(now, now.group, revision);
-    } else if (JSON.stringify(now.group.members) !== shown) {
-      shown = JSON.stringify(now.group.members);
+    } else if (JSON.stringify(everyone(now.group)) !== shown) {
+      shown = JSON.stringify(everyone(now.group));
       heading.textContent = headcount(now.group);
-      list.replaceChildren(...now.group.members.map(row));
+      list.replaceChildren(...everyone(now.group).map(row));
     }
   };
   const dialog = showDialog(

@@ -4,6 +4,8 @@ import { isolated, locale, t } from "../language.js";
 
 /** @import {Group, GroupLine, Member} from "../types.js" */
 
+const MOST_NAMED = 3;
+
 /**
  * Only a contact's name is the resident's own. Any member can give another name, so that one has the start of a key.
  * @param {Member} member
@@ -69,8 +71,18 @@ export function partlyDelivered(line) {
   return count && all && count < all ? t("Delivered to {count} of {all}", { count, all }) : undefined;
 }
 
+/**
+ * Nothing if they are too many for one line. Its details list them all.
+ * @param {GroupLine | null} line
+ */
+export function whoLacks(line) {
+  const lacking = (line?.copies ?? []).filter(({ state }) => state !== "delivered");
+  const names = lacking.map(({ to }) => isolated(memberName(to))).join(", ");
+  return names && lacking.length <= MOST_NAMED ? t("Not confirmed by {names}", { names }) : undefined;
+}
+
 /** @param {Group} group */
-export function groupWarning({ is_joined, is_from_backup, members }) {
+export function groupWarning({ is_joined, is_from_backup, members, claimants }) {
   if (!is_joined) return t("You are not in this group, so you can’t write to it. Any member can add you.");
   const beyond = members.filter((it) => it.lacks_treaty).map((it) => isolated(memberName(it)));
   const replaced = members.find((it) => it.is_replaced);
@@ -78,6 +90,12 @@ export function groupWarning({ is_joined, is_from_backup, members }) {
     return t(
       "This group lists the old key of {name}, which gets nothing that you write. Under Group details, remove it and add the new one.",
       { name: replaced.name },
+    );
+  }
+  if (claimants.length > 0 && !is_from_backup && beyond.length === 0) {
+    return t(
+      "This list may lack {names}, who won’t get what you write. That is only their own word, and some member has not answered. See Group details.",
+      { names: claimants.map((it) => isolated(memberName(it))).join(", ") },
     );
   }
   return is_from_backup

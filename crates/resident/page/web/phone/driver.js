@@ -4,9 +4,11 @@ import { hideAlerts } from "../alerts/board.js";
 import { closeChat, openChat } from "../route.js";
 import { noteCloses, noteTemporaryCall } from "./closed-calls.js";
 import { listen, noteGuests, post, restart, started } from "./engine.js";
+import { tellFirstScreen } from "./first-call.js";
 import { install } from "./install.js";
 import { followCallLink } from "./linked-call.js";
 import { explain, showNotes } from "./notes.js";
+import { onNewApp } from "./releases.js";
 import { StandIn, asCall, isOfGuest, rememberDispatch, rememberResident } from "./stand-in.js";
 import { callAgain, forgetCalls, noteCall, noteProgress } from "./waiting-calls.js";
 import { SITE, isWalkUp } from "./way.js";
@@ -20,6 +22,7 @@ export async function attach(listener) {
   note({});
   const origin = isWalkUp ? { here: await gatewayName() } : { site: SITE };
   if (!isWalkUp) {
+    onNewApp(() => note({ hasNewApp: true }));
     started.then(install).then(
       (alteredFile) => note({ storing: alteredFile ? "altered" : "done", alteredFile }),
       () => note({ storing: "failed" }),
@@ -49,6 +52,7 @@ export async function attach(listener) {
     }
     if ("stop" in news) {
       note({ stop: news.stop, detail: news.detail });
+      tellFirstScreen(news.stop === "unreachable" ? news.stop : "stopped");
       if (news.stop === "elsewhere") hideAlerts();
       return listener.onLost(explain(news.stop));
     }
@@ -77,7 +81,10 @@ export async function attach(listener) {
       note({ status: Object.assign(output.status, origin, { isTemporary: Boolean(standIn) }) });
     }
     listener.onOutput(output);
-    if ("status" in output) followCallLink();
+    if (!("status" in output)) return;
+    // The first status may come before the plan has been read.
+    if (output.status.region !== null) tellFirstScreen(output.status.me ? "identity" : "no identity");
+    followCallLink();
   });
 }
 
@@ -103,8 +110,7 @@ function followCalls(line, answer, isTemporary) {
 }
 
 function gatewayName() {
-  return fetch(`${SITE}here.txt`).then(
-    (answer) => answer.text(),
-    () => "",
-  );
+  return fetch(`${SITE}here.txt`)
+    .then((answer) => answer.text())
+    .catch(() => "");
 }

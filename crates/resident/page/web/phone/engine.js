@@ -1,8 +1,11 @@
 // Runs the engine's worker for as long as this tab is the newest. It starts on import, ahead of the page's views.
 
 import { closedCalls } from "./closed-calls.js";
+import { tell as tellFirst } from "./first/handover.js";
 import { takeUpdate } from "./install.js";
+import { lookForApp } from "./releases.js";
 import { dial } from "./sockets.js";
+import { fetchEngine } from "./unpack.js";
 import { SITE, isWalkUp, keepEngine, script } from "./way.js";
 
 /** @import {Restart, Stop, ToPage, ToWorker} from "./messages.js" */
@@ -92,7 +95,7 @@ export function compiledEngine() {
 /** The engine comes while the worker's own scripts do. If this fails the worker tries, and can say why. */
 async function compile() {
   try {
-    return await WebAssembly.compileStreaming(fetch(`${SITE}phone/built/engine_bg.wasm`));
+    return await WebAssembly.compileStreaming(fetchEngine(SITE, isWalkUp, (share) => tellFirst({ share })));
   } catch {
     return undefined;
   }
@@ -112,7 +115,10 @@ function obey(order) {
   if ("dial" in order) {
     const id = order.dial;
     const socket = dial(order.address, {
-      onOpen: () => post({ opened: id }),
+      onOpen() {
+        post({ opened: id });
+        if (!isWalkUp) lookForApp(order.address);
+      },
       onRecord: (record) => post({ heard: id, record }),
       onClose: () => post({ closed: id }),
     });

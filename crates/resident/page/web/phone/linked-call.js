@@ -31,6 +31,18 @@ if (linked.calls.length > 0) history.replaceState(history.state, "", location.pa
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let search;
 let hasSearched = false;
+/** @type {(() => void) | undefined} Set while the call is one that was typed on this page, which needs no question. */
+let onOwnCall;
+
+/**
+ * @param {import("../call-link.js").Call} call
+ * @param {string} name
+ * @returns {Promise<void>} Once the app has it
+ */
+export function callAsOwn(call, name) {
+  linked = { name, writer: ownWriter(), calls: [call] };
+  return new Promise((resolve) => ((onOwnCall = resolve), followCallLink()));
+}
 
 /** Call at each status. */
 export const followCallLink = coalesced(async () => {
@@ -49,6 +61,7 @@ export const followCallLink = coalesced(async () => {
     keepEmergency(calls.map(({ words }) => words).join("\n"), error);
   }
   keepInTab(KEY, null);
+  onOwnCall?.();
 });
 
 /**

@@ -5,6 +5,7 @@ import { showFind } from "../dialogs/gateway.js";
 import { settingsSections } from "../dialogs/settings.js";
 import { button, byId, el, fill } from "../dom.js";
 import { language, onLanguage, t } from "../language.js";
+import { screen } from "../screens.js";
 import { showMove } from "./dialogs.js";
 import { isWalkUp } from "./way.js";
 
@@ -15,6 +16,7 @@ import { isWalkUp } from "./way.js";
  * @property {import("../types.js").Status} [status]
  * @property {import("./messages.js").Stop} [stop]
  * @property {string} [detail]
+ * @property {boolean} [hasNewApp] A gateway has brought one, which the next start runs
  */
 
 /** A search that will succeed has done so by now. */
@@ -22,6 +24,7 @@ const SEARCH_MS = 6000;
 
 let shown = "";
 let hasSearched = false;
+let isBarred = false;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let search;
 let redraw = () => {};
@@ -45,7 +48,7 @@ export function explain(stop) {
 /** @param {Facts} facts */
 export function showNotes(facts) {
   redraw = () => showNotes(facts);
-  const { storing, alteredFile = "", status, stop, detail } = facts;
+  const { storing, alteredFile = "", status, stop, detail, hasNewApp } = facts;
   if (!status?.me || status.gateway || status.detour || status.visits.some((it) => it.status.gateway)) {
     clearTimeout(search);
     [search, hasSearched] = [undefined, false];
@@ -53,14 +56,19 @@ export function showNotes(facts) {
     search ??= setTimeout(() => ((hasSearched = true), redraw()), SEARCH_MS);
   }
   const isNewInBrowser = !isWalkUp && status && !status.me && !matchMedia("(display-mode: standalone)").matches;
-  const look = JSON.stringify([language, storing, stop, hasSearched, isNewInBrowser]);
+  const isCutOff = isBarred && !status?.gateway;
+  const look = JSON.stringify([language, storing, stop, hasSearched, isCutOff, isNewInBrowser, hasNewApp]);
   if (look === shown) return;
   shown = look;
   const line = (/** @type {import("../dom.js").Child[]} */ ...children) => el("p", { role: "status" }, ...children);
   fill(
     byId("device-note"),
     isWalkUp &&
-      line(t("Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.")),
+      line(
+        t(
+          "Less private: whoever runs or uses this Wi-Fi, or any Wi-Fi where you open this page, could read your messages and pose as you.",
+        ),
+      ),
     storing === "busy" && line(t("Storing the app on this phone. Stay online for a moment.")),
     storing === "blocked" &&
       line(
@@ -102,9 +110,37 @@ export function showNotes(facts) {
         detail,
         button(stop === "elsewhere" ? t("Use it here") : t("Start again"), () => location.reload(), "plain"),
       ),
-    !stop && hasSearched && line(button(t("Find a gateway"), showFind, "plain")),
+    // A reload would end a temporary identity.
+    hasNewApp &&
+      !stop &&
+      storing === "done" &&
+      line(
+        t("A new version of the app has arrived."),
+        button(t("Start again"), () => location.reload(), "plain"),
+      ),
+    !stop &&
+      isCutOff &&
+      line(
+        t("This browser has refused this page the local network, which it may need to reach a gateway."),
+        button(t("Find a gateway"), showFind, "plain"),
+      ),
+    !stop && !isCutOff && hasSearched && line(button(t("Find a gateway"), showFind, "plain")),
   );
 }
 
+/** Browsers know at most one of these. A refusal shows while the phone is prepared, and not first in a storm. */
+async function watchLocalNetwork() {
+  const names = /** @type {PermissionName[]} */ (/** @type {string[]} */ (["local-network", "local-network-access"]));
+  const permission = await Promise.any(names.map((name) => navigator.permissions.query({ name })));
+  (permission.onchange = () => {
+    isBarred = permission.state === "denied";
+    redraw();
+  })();
+}
+
+if (!isWalkUp) watchLocalNetwork().catch(() => {});
 onLanguage(() => redraw());
 settingsSections.push(() => isWalkUp && !viewed && button(t("Move to a safer app"), showMove));
+settingsSections.push(
+  () => !viewed && button(t("Ring when this page is closed"), async () => (await screen("bell")).setUpBell()),
+);

@@ -21,9 +21,9 @@ function keep(calls) {
  * @param {Message} message What became of it
  */
 export function noteCall(line, { id, state }) {
-  const { label, words, with_name, position } = JSON.parse(line);
+  const { label, words, with_name, position, details } = JSON.parse(line);
   const others = waiting.filter(({ fields }) => fields.label !== label);
-  keep(state === "waiting" ? [...others, { id, fields: { label, words, with_name, position } }] : others);
+  keep(state === "waiting" ? [...others, { id, fields: { label, words, with_name, position, details } }] : others);
 }
 
 /**

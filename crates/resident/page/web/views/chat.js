@@ -4,7 +4,6 @@ import { ask, hasStarted, status } from "../backend.js";
 import { showDetails } from "../dialogs/details.js";
 import { showEmergency } from "../dialogs/emergency.js";
 import { byId, coalesced, fill, setText } from "../dom.js";
-import { refreshGroup, showGroup } from "../groups/dialogs.js";
 import { headcount } from "../groups/words.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -15,6 +14,7 @@ import { composeTo } from "./composer.js";
 import { focusRow } from "./list.js";
 import { showPrompt } from "./prompt.js";
 import { Thread } from "./thread.js";
+import { loaded, screen } from "../screens.js";
 
 /** @import {Conversation, Reach} from "../types.js" */
 
@@ -42,7 +42,7 @@ export const refreshChat = coalesced(async () => {
   if (!thread || isNew || thread.cleared !== conversation.cleared) thread = new Thread(conversation);
   showHeader(conversation, thread);
   showPrompt(conversation, isNew);
-  refreshGroup(conversation);
+  loaded("groups")?.refreshGroup(conversation);
   composeTo(conversation, isNew);
   await thread.update(conversation, target);
 });
@@ -80,7 +80,9 @@ function showHeader(conversation, shown) {
       ? t("To the nearest staffed desk")
       : party === "caller"
         ? t("at {gateway}", { gateway: home })
-        : t("Home: {home}", { home });
+        : party === "outside"
+          ? t("Postcards")
+          : t("Home: {home}", { home });
   const facts = [
     is_desk && t("Dispatch desk"),
     !group && standing,
@@ -100,10 +102,12 @@ function showHeader(conversation, shown) {
   byId("back").ariaLabel = t("Back to conversations") + (count > 0 ? `: ${count} ${t("unread")}` : "");
 
   byId("composer").hidden = trust === "blocked" || group?.is_joined === false;
-  byId("attach").hidden = byId("send-position").hidden = party === "dispatch" || party === "caller";
-  byId("chat-emergency").onclick = () => showEmergency(group ? undefined : conversation);
+  byId("attach").hidden = byId("send-position").hidden = ["dispatch", "caller", "outside"].includes(party);
+  byId("chat-emergency").onclick = () => showEmergency(group || party === "outside" ? undefined : conversation);
   byId("details").onclick = () =>
-    group ? showGroup(conversation, group, shown.revision) : showDetails(conversation, shown.revision);
+    group
+      ? screen("groups").then((it) => it.showGroup(conversation, group, shown.revision))
+      : showDetails(conversation, shown.revision);
   byId("details").ariaLabel = byId("details").title = group ? t("Group details") : t("Contact details");
 }
 

@@ -61,7 +61,7 @@ export class Lines {
   }
 
   /**
-   * Reads some of those that are held again, as to handle an emergency or to rename a member is no change of revision.
+   * Reads some of those that are held again, as an emergency's handling, a member's name and a count of machines change no revision.
    * @param {(message: Message) => unknown} isStale
    */
   async reread(isStale) {

@@ -2,30 +2,36 @@
 // what a search finds, and at a desk the queue and its plot.
 
 import { ask, hasStarted, status, viewed } from "../backend.js";
+import { exportEvents, exportLog } from "../calls/log.js";
 import { showMyCard } from "../dialogs/card.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { arrange, button, byId, coalesced, el, fill, setText, stepFocus } from "../dom.js";
 import { language, t } from "../language.js";
-import { exportLog } from "../calls/log.js";
-import { Plot, refreshPlots, showPlotDialog } from "../calls/plot.js";
+import { queueFilter } from "../calls/triage.js";
 import { onRoute, openChat, openKey } from "../route.js";
 import { PAGE_ROWS } from "../types.js";
 import { dispatchIn, enter } from "../visits.js";
 import { nameOf } from "../words.js";
 import { conversationRow, drawRow, foundRow, closedRows } from "./row.js";
+import { loaded, screen } from "../screens.js";
 
 /** @import {Conversation} from "../types.js" */
 /** @import {Row} from "./row.js" */
 /** @typedef {{id: string, title: string, rows: Row[]}} Section */
 
 const search = /** @type {HTMLInputElement} */ (byId("search"));
+const unopened = el("p", { className: "problem", role: "alert" });
 const filters = [...byId("filters").querySelectorAll("button")];
 /** @type {Map<string, {item: HTMLElement, opener: HTMLElement, look: string}>} */
 let drawn = new Map();
 /** @type {Map<string, {box: HTMLElement, heading: HTMLElement, list: HTMLElement}>} */
 const boxes = new Map();
-/** @type {Plot | undefined} */
+/** @type {import("../calls/plot.js").Plot | undefined} */
 let plot;
+/** @type {import("../types.js").Only?} The new calls that are listed. */
+let only = null;
+/** @type {{look: string, rows: Conversation[]}} The first page of them, which no search or filter changes. */
+let newCalls = { look: "", rows: [] };
 let [filter, pages, hasMore, shownLook, shownEmpty] = ["new", 1, false, "", ""];
 
 /** @type {(rows: Row[]) => void} */
@@ -43,7 +49,7 @@ export function drawChats(rows) {
 
 export const refreshList = coalesced(async () => {
   if (!hasStarted()) return;
-  const { revision, me, desks, visits } = status();
+  const { revision, me, desks, visits, has_unopened_call } = status();
   if (!me) return;
   const [words, minute] = [search.value.trim(), Math.floor(Date.now() / 60_000)];
   const look = JSON.stringify([
@@ -53,15 +59,18 @@ export const refreshList = coalesced(async () => {
     desks,
     words,
     filter,
+    only,
+    has_unopened_call,
     pages,
     language,
     openKey(),
     minute,
   ]);
   if (look === shownLook) return;
-  const all = await (me.is_desk
-    ? ask("queue", { section: "new", skip: 0 })
-    : ask("conversations", { search: "", skip: 0 }));
+  const queueLook = JSON.stringify([revision, me, desks, minute]);
+  if (me.is_desk && newCalls.look !== queueLook)
+    newCalls = { look: queueLook, rows: await ask("queue", { section: "new", skip: 0 }) };
+  const all = me.is_desk ? newCalls.rows : await ask("conversations", { search: "", skip: 0 });
   hasMore = false;
   const sections = (words ? await find(words) : await browse(all)).filter(
     ({ id, rows }) => rows.length > 0 || (me.is_desk && ["new", "taken", "closed"].includes(id)),
@@ -69,6 +78,7 @@ export const refreshList = coalesced(async () => {
   draw(sections);
   byId("filters").hidden = !me.is_desk || Boolean(words);
   showFilters();
+  showUnopened(has_unopened_call);
   showPlot(me.is_desk);
   byId("list-more").hidden = !hasMore;
   showEmpty(sections.some(({ rows }) => rows.length > 0) ? "" : words ? "search" : me.is_desk ? "desk" : "new");
@@ -99,7 +109,13 @@ async function browse(first) {
   /** @param {(skip: number) => Promise<Conversation[]>} page */
   const rows = async (page) => (await paged(page)).map(conversationRow);
   const queue = (/** @type {import("../types.js").Section} */ section) =>
-    rows(async (skip) => (section === "new" && !skip ? first : ask("queue", { section, skip })));
+    rows(async (skip) =>
+      section !== "new"
+        ? ask("queue", { section, skip })
+        : skip || only
+          ? ask("queue", { section, skip, only })
+          : first,
+    );
   if (!status().me?.is_desk) {
     return [
       { id: "visits", title: "", rows: viewed ? [] : await callsOfVisits() },
@@ -121,7 +137,7 @@ async function browse(first) {
   return [
     { id: "mine", title: t("Yours"), rows: await queue("mine") },
     filter === "new"
-      ? { id: "new", title: t("New calls, oldest first"), rows: await queue("new") }
+      ? { id: "new", title: t("New calls"), rows: await queue("new") }
       : { id: "taken", title: t("Taken by others"), rows: await queue("taken") },
   ];
 }
@@ -151,12 +167,22 @@ function showFilters() {
   }
 }
 
+/** @param {boolean} hasUnopened */
+function showUnopened(hasUnopened) {
+  const text = t("A call has come that this app can’t open. It has asked your county for a newer plan.");
+  setText(unopened, hasUnopened ? text : "");
+  unopened.hidden = !hasUnopened;
+  if (hasUnopened && !unopened.isConnected) byId("filters").before(unopened);
+}
+
 /** @param {boolean} isDesk */
 function showPlot(isDesk) {
-  if (isDesk && !plot) byId("no-chat").append((plot = new Plot()).element);
+  const plots = loaded("plot");
+  if (isDesk && plots && !plot) byId("no-chat").append((plot = new plots.Plot()).element);
   if (plot) plot.element.hidden = !isDesk;
   byId("app").classList.toggle("desk", isDesk);
-  refreshPlots();
+  document.body.classList.toggle("at-desk", isDesk);
+  plots?.refreshPlots();
 }
 
 /**
@@ -197,8 +223,19 @@ function draw(sections) {
     const [heading, list] = [el("h3"), el("ul")];
     const action =
       id === "closed"
-        ? button(t("Export all as CSV"), exportLog, "plain")
-        : id === "new" && button(t("Plot"), () => showPlotDialog(), "plain");
+        ? el(
+            "span",
+            { className: "tools" },
+            button(t("Export all as CSV"), exportLog, "plain"),
+            button(t("Export events"), exportEvents, "plain"),
+          )
+        : id === "new" &&
+          el(
+            "span",
+            { className: "tools" },
+            queueFilter(only, filterQueue),
+            button(t("Plot"), async () => (await screen("plot")).showPlotDialog(), "plain"),
+          );
     const key = `${id} ${language}`;
     const parts = boxes.get(key) ?? {
       heading,
@@ -223,7 +260,12 @@ function showEmpty(why) {
   const say = (/** @type {string} */ text) => el("p", { className: "hint", role: "status" }, text);
   const parts = {
     "": [],
-    search: [say(t("No name or message has those words."))],
+    search: [
+      say(t("No name or message has those words.")),
+      button(t("Look in the register"), async () =>
+        (await screen("register")).showRegister(/** @type {HTMLInputElement} */ (byId("search")).value),
+      ),
+    ],
     desk: [say(t("Nothing here yet."))],
     new: [
       say(t("To write to someone, you need their card. Swap cards with family and neighbors before a storm.")),
@@ -254,6 +296,12 @@ function showAlarm(all) {
 export function focusRow(key) {
   // On a phone, the search box would bring up the keyboard.
   (drawn.get(key)?.opener ?? byId("show-card")).focus();
+}
+
+/** @param {import("../types.js").Only?} chosen */
+function filterQueue(chosen) {
+  only = chosen;
+  restart(filter);
 }
 
 /** @param {string} chosen */

@@ -1,6 +1,8 @@
 // One line of a conversation: a bubble with its state, or a notice such as a gap.
 
 import { ask, status } from "../backend.js";
+import { jobActions } from "../calls/crews.js";
+import { deedLines } from "../calls/triage.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { sendAgain, showMessage } from "../dialogs/message.js";
 import { saveFile, showViewer } from "../dialogs/viewer.js";
@@ -73,10 +75,14 @@ export function bubble(message, setting) {
       ),
     !own && message.author && el("strong", { className: "author", dir: "auto" }, message.author),
     message.group?.from && el("strong", { className: "author", dir: "auto" }, authorName(message.group.from)),
+    message.is_by_former && el("strong", { className: "author" }, t("From someone who is no longer a dispatcher")),
     message.may_be_from_block && el("strong", { className: "author" }, t("May have been written while blocked")),
     message.item && itemHeading(message.item),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
     itemActions(message, Boolean(own)),
+    ...jobActions(message, Boolean(own)),
+    // Those of an open call are in its panel.
+    ...(message.is_open ? [] : deedLines([message])),
     !own && text !== null && /HARBOR\d:/.test(text) && button(t("Add this card"), () => showAddContact(text), "inside"),
     file && attachment(message, file, setting),
     file && state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: t("Sent to the gateway") }),
@@ -108,7 +114,8 @@ export function bubble(message, setting) {
 function facts(message, { isLate, dayMs }) {
   const { at_ms, written_at_ms, is_resent } = message;
   const [own, written] = [ownState(message), clock(written_at_ms, dayMs)];
-  const isOld = at_ms - written_at_ms >= NOTABLE_TRAVEL_MS;
+  // A colleague's reply has arrived at this desk, which says nothing of its caller.
+  const isOld = !(own && message.author !== null) && at_ms - written_at_ms >= NOTABLE_TRAVEL_MS;
   const times = isOld
     ? el("strong", {}, t("Written {written} · arrived {arrived}", { written, arrived: clock(at_ms, dayMs) }))
     : el("span", {}, isLate ? `${written} · ${t("arrived late")}` : written);

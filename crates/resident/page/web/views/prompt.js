@@ -1,5 +1,6 @@
 // The question that a conversation puts to the resident, between its thread and its composer.
 
+import { ago } from "../ago.js";
 import { ask, status } from "../backend.js";
 import { callerPanel, dispatcherPanel } from "../calls/panel.js";
 import { whyWaiting } from "../calls/words.js";
@@ -10,7 +11,7 @@ import { walkUpRisk } from "../family/consent.js";
 import { nameChoice } from "../family/own-name.js";
 import { groupWarning } from "../groups/words.js";
 import { language, t } from "../language.js";
-import { ago } from "../words.js";
+import { postcardRisk } from "../register/postcards.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {Conversation} from "../types.js" */
@@ -76,10 +77,16 @@ export function showPrompt(conversation, isNew) {
     parts = [el("p", {}, t("This network allows only emergency texts to and from a gateway’s own page."))];
   } else if (consent === "awaits_us") {
     parts = [
-      el("p", {}, `${claim} ${walkUpRisk(conversation)} ${t("Agree before you write. An emergency always goes.")}`),
+      el(
+        "p",
+        {},
+        `${party === "outside" ? postcardRisk() : claim} ${walkUpRisk(conversation)} ${t("Agree before you write. An emergency always goes.")}`,
+      ),
       trust === "stranger" && answer(t("Block"), () => showBlock(conversation)),
       answer(t("Agree"), () => ask("agree", { contact }), "primary"),
     ];
+  } else if (party === "outside") {
+    parts = [el("p", {}, postcardRisk())];
   } else if (trust === "stranger" && !isDesk) {
     parts = [
       el("p", {}, `${claim} ${t("They are not a contact, and could be anyone who has your card.")}`),

@@ -1,12 +1,14 @@
 // One row of the list: a conversation, or a message that was looked for.
 
+import { ago } from "../ago.js";
 import { status } from "../backend.js";
+import { actText, deedsOf, rankOf, urgency } from "../calls/triage.js";
 import { holders, leading, located, standing, whereabouts } from "../calls/words.js";
 import { el, icon, unseen } from "../dom.js";
 import { t } from "../language.js";
 import { memo } from "../memos.js";
 import { openKey } from "../route.js";
-import { ago, clock, hasFailed, nameOf, ownState, summary, when } from "../words.js";
+import { clock, hasFailed, nameOf, ownState, summary, when } from "../words.js";
 import { avatar } from "./avatar.js";
 
 /** @import {Conversation, Found} from "../types.js" */
@@ -21,7 +23,10 @@ import { avatar } from "./avatar.js";
  * @property {string} time
  * @property {string} [tag]
  * @property {string} preview
- * @property {string} [newest] A caller's latest words, below their first
+ * @property {string[]} [later] A caller's other words, below their first
+ * @property {string} [urgency]
+ * @property {import("../types.js").Rank} [rank]
+ * @property {string} [note] A dispatcher's latest, or news of a crew
  * @property {string} [place]
  * @property {"urgent" | "taken" | "failed" | ""} [mood]
  * @property {number} [unread]
@@ -67,6 +72,7 @@ export function conversationRow(conversation) {
 function callRow(conversation) {
   const { key: id, calls, unread, open_emergencies } = conversation;
   const [isDesk, first, last, call] = [status().me?.is_desk, calls[0], calls[calls.length - 1], located(calls)];
+  const deed = deedsOf(calls).findLast(({ act }) => act.kind !== "rank");
   return {
     id,
     conversation,
@@ -74,7 +80,10 @@ function callRow(conversation) {
     time: ago(first.written_at_ms),
     tag: (isDesk ? standing(calls) : t("Emergency")) + (open_emergencies > 1 ? ` ×${open_emergencies}` : ""),
     preview: summary(first),
-    newest: last === first ? "" : summary(last),
+    later: calls.slice(1).map(summary),
+    urgency: urgency(calls),
+    rank: rankOf(calls),
+    note: deed && actText(deed.act),
     place: isDesk && call ? whereabouts(call) : "",
     unread,
     mood: holders(calls).mood,
@@ -92,7 +101,17 @@ export function foundRow({ conversation, message }, words) {
   const preview = (from ? "…" : "") + text.slice(from, from + PREVIEW_LETTERS).toWellFormed();
   const isCall = status().me?.is_desk && message.state === "received" && message.call;
   const tag = isCall ? (message.is_open ? standing(conversation.calls) : t("Closed")) : "";
-  return { id: String(message.id), conversation, message: message.id, time: when(message.written_at_ms), tag, preview };
+  const row = {
+    id: String(message.id),
+    conversation,
+    message: message.id,
+    time: when(message.written_at_ms),
+    tag,
+    preview,
+  };
+  if (!isCall || !message.is_open) return row;
+  const { calls } = conversation;
+  return { ...row, mood: holders(calls).mood, urgency: urgency(calls), rank: rankOf(calls) };
 }
 
 /**
@@ -124,14 +143,27 @@ function closedRow(words) {
     ...foundRow(found, ""),
     time: handled_at_ms ? clock(handled_at_ms) : "",
     tag: "",
-    newest: words.length > 1 ? summary(last) : "",
+    later: words.slice(1).map(({ message }) => summary(message)),
     place,
     mark: { icon: "check", text: t("Closed") },
   };
 }
 
 /** @param {Row} row */
-export function drawRow({ conversation, visit, time, tag, preview, newest, place, unread, mark }) {
+export function drawRow({
+  conversation,
+  visit,
+  time,
+  tag,
+  preview,
+  later = [],
+  urgency,
+  rank,
+  note,
+  place,
+  unread,
+  mark,
+}) {
   return [
     avatar(conversation),
     el(
@@ -144,7 +176,9 @@ export function drawRow({ conversation, visit, time, tag, preview, newest, place
     unread
       ? el("span", { className: "mark count" }, String(unread), unseen(` ${t("unread")}`))
       : mark && el("span", { className: "mark", title: mark.text }, icon(mark.icon), unseen(mark.text)),
-    newest && el("span", { className: "more newest" }, "… ", el("bdi", {}, newest)),
+    ...later.map((words) => el("span", { className: "more newest" }, "… ", el("bdi", {}, words))),
+    urgency && el("span", { className: `more rank ${rank}` }, urgency),
+    note && el("span", { className: "more deed" }, el("bdi", {}, note)),
     place && el("span", { className: "more" }, place),
   ];
 }

@@ -88,6 +88,7 @@ export class Thread {
       if (isOpening) return this.#goTo(target ?? first_unread, Boolean(target));
 
       const changes = await this.#lines.catchUp();
+      await this.#lines.reread((it) => it.state === "saved" && !changes.includes(it));
       if (wasHandled) await this.#lines.reread((it) => it.is_emergency);
       if (before !== after) await this.#lines.reread((it) => it.group).then(() => this.#items.clear());
       const written = changes.findLast((change) => ownState(change) && change.id > this.#lastOwn);
@@ -178,7 +179,7 @@ export class Thread {
       count += message.count;
       if (notice(message) && previous && notice(previous, 1) === notice(message, 1)) continue;
       const setting = { isLate, dayMs: placedMs, showsPictures, album };
-      const look = `${message.id} ${message.revision} ${message.state} ${message.handled_at_ms} ${count} ${language} ${+onWall(message.at_ms)} ${showsPictures && Boolean(message.file)}`;
+      const look = `${message.id} ${message.revision} ${message.state} ${message.machines} ${message.handled_at_ms} ${count} ${language} ${+onWall(message.at_ms)} ${showsPictures && Boolean(message.file)}`;
       add(look, () => (notice(message) ? noticeLine(message, count, unfold) : bubble(message, setting)));
       count = 0;
       if (message.id === this.#unread?.id) {

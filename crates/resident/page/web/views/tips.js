@@ -13,7 +13,31 @@ const UNSENT_FILES = "unsent files";
 const WAS_DESK = "was a desk";
 
 let shown = "";
-let isUnopenedSeen = false;
+/** @type {Set<string>} The memos of the notices that have been closed, until the status has caught up. */
+const seen = new Set();
+
+/** @type {(() => false | {key: string, title: string, show: () => void})[]} A driver's. The memo `key` declines one. */
+export const offers = [];
+
+/** What the app says after a restore, each until its memo is emptied. */
+function restoreNotices() {
+  const notices = [
+    {
+      key: "unopened mail",
+      holds: status().has_unopened_mail,
+      text: t(
+        "Some mail could not be opened since the restore. Its senders’ apps send it again when they are next open.",
+      ),
+    },
+    {
+      key: "no roster",
+      holds: status().may_lack_blocks,
+      text: t("Blocks that you made since your backup may be missing, as no gateway has told this app of them yet."),
+    },
+  ];
+  for (const { key, holds } of notices) if (!holds) seen.delete(key);
+  return notices.filter(({ key, holds }) => holds && !seen.has(key));
+}
 
 /** @param {string} name Its page was closed before the app had stored it. */
 export function tellOfUnsentFile(name) {
@@ -30,29 +54,26 @@ function unsentFiles() {
 export function showTips() {
   const isMute = Boolean(status().me?.is_desk) && isSilenced();
   const mayNotify = notificationState() === "default" && !memo("declined notifications");
-  isUnopenedSeen &&= status().has_unopened_mail;
-  const hasUnopened = status().has_unopened_mail && !isUnopenedSeen;
+  const notices = restoreNotices();
   if (status().me?.is_desk) setMemo(WAS_DESK, "yes");
   const isUnlisted = status().me?.is_desk === false && Boolean(memo(WAS_DESK));
-  const look = `${language} ${isUnlisted} ${isMute} ${mayNotify} ${hasUnopened} ${unsentFiles()}`;
+  const offered = offers.flatMap((offer) => offer() || []).filter(({ key }) => !memo(key));
+  const look = `${language} ${offered.length} ${isUnlisted} ${isMute} ${mayNotify} ${notices.map((it) => it.key)} ${unsentFiles()}`;
   if (look === shown) return;
   shown = look;
-  const decline = () => {
-    setMemo("declined notifications", "yes");
+  const decline = (/** @type {string} */ key) => () => {
+    setMemo(key, "yes");
     showTips();
   };
   const dismiss = (/** @type {string} */ key) => () => {
     setMemo(key, "");
     showTips();
   };
-  const markSeen = () => {
-    isUnopenedSeen = true;
+  const markSeen = (/** @type {string} */ key) => () => {
+    seen.add(key);
     showTips();
-    return ask("set_memo", { key: "unopened mail", text: "" });
+    return ask("set_memo", { key, text: "" });
   };
-  const unopened = t(
-    "Some mail could not be opened since the restore. Its senders’ apps send it again when they are next open.",
-  );
   const allow = button(t("Turn on notifications"), () => Notification.requestPermission().then(showTips), "plain");
   fill(
     byId("tips"),
@@ -78,8 +99,25 @@ export function showTips() {
       ),
     isMute &&
       el("div", { className: "tip warning" }, icon("bell"), button(t("Turn on the alarm sound"), showTips, "plain")),
-    hasUnopened &&
-      el("div", { className: "tip" }, icon("info"), el("span", {}, unopened), tool("close", t("Close"), markSeen)),
-    mayNotify && el("div", { className: "tip" }, icon("bell"), allow, tool("close", t("Not now"), decline)),
+    ...notices.map(({ key, text }) =>
+      el("div", { className: "tip" }, icon("info"), el("span", {}, text), tool("close", t("Close"), markSeen(key))),
+    ),
+    mayNotify &&
+      el(
+        "div",
+        { className: "tip" },
+        icon("bell"),
+        allow,
+        tool("close", t("Not now"), decline("declined notifications")),
+      ),
+    ...offered.map(({ key, title, show }) =>
+      el(
+        "div",
+        { className: "tip" },
+        icon("info"),
+        button(title, show, "plain"),
+        tool("close", t("Not now"), decline(key)),
+      ),
+    ),
   );
 }

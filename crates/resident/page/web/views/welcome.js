@@ -15,11 +15,21 @@ let shown = "";
 /** A change of language draws the form anew. */
 let chosenHome = "";
 
+/**
+ * @typedef {object} Keeper A place for an identity besides the app's own store
+ * @property {() => HTMLElement} choice
+ * @property {() => HTMLElement} recovery
+ * @property {(name: string, home: string) => Promise<boolean>} create False if the resident has not chosen it
+ */
+/** @type {{found?: Promise<Keeper | undefined>}} What a driver of the page adds. */
+export const keeper = {};
+
 export async function showWelcome() {
   const { region, here } = status();
   const look = JSON.stringify([region, here, language]);
   if (look === shown) return;
   const homes = region === null ? [] : await ask("homes", {});
+  const other = await keeper.found;
   shown = look;
   const invitation = t(
     "Someone sent you their card. It is added once you have started. If you already use the app, copy the card and add it there.",
@@ -33,19 +43,31 @@ export async function showWelcome() {
       el("div", { className: "note" }, el("p", {}, invitation), copyButton(t("Copy the card"), location.href)),
     region === null
       ? regionForm(t("Continue"))
-      : identityForm(homes, homes.length === 1 ? homes[0] : chosenHome || here),
+      : identityForm(homes, homes.length === 1 ? homes[0] : chosenHome || here, other),
+    // An erased browser looks just like a new one.
+    document.querySelector("meta[name=way-in]") &&
+      el(
+        "p",
+        { className: "hint" },
+        t(
+          "A browser can erase this app’s identity and messages, as in a private tab or after a week unused. If you have started before, it may have: look first in the browser that you used.",
+        ),
+      ),
+    region !== null && other?.recovery(),
     // A gateway's page could read the keys in a backup.
     here === undefined && button(t("Restore from a backup"), showRestore, "plain"),
     languageField(),
   );
-  byId("welcome").querySelector("input")?.focus();
+  // Above it, a walk-up phone has a call that may be half typed.
+  if (here === undefined) byId("welcome").querySelector("input")?.focus();
 }
 
 /**
  * @param {string[]} homes
  * @param {string | undefined} usual
+ * @param {Keeper} [other]
  */
-function identityForm(homes, usual) {
+function identityForm(homes, usual, other) {
   const options = homes.map((value) => el("option", { value, selected: value === usual }, value));
   const home = el("select", { required: true }, el("option", { value: "" }, t("Choose…")), ...options);
   home.onchange = () => (chosenHome = home.value);
@@ -53,9 +75,11 @@ function identityForm(homes, usual) {
     field(t("Your name"), name, t("People who get your card see it.")),
     field(t("Home"), home, t("The gateway nearest to where you live. Your messages wait there for you.")),
     status().can_call && choice(sharesName, t("Give my name to the dispatch desks, for emergency calls")),
+    other?.choice(),
   ];
   return form(fields, t("Create my identity"), async () => {
-    await ask("create_identity", { name: name.value, home: home.value });
+    const isMade = await other?.create(name.value, home.value);
+    if (!isMade) await ask("create_identity", { name: name.value, home: home.value });
     if (sharesName.form) await ask("share_name", { is_shared: sharesName.checked });
   });
 }

@@ -1,6 +1,6 @@
 //! The dispatchers who work from another county, whose gateways keep none of ours. Letters take the place of an attachment.
 //!
-//! Her home sends her each call that she should have, whole, and again whenever it is not what she is known to have. Her app
+//! Her home, or its heir, sends her each call that she should have, whole, and again whenever it is not what she is known to have. Her app
 //! sends it her own changes, so it is a witness to her marks. None of this is on disk: after a restart her open calls go once more.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Bundle, BundleId, Envelope, Instant, Kind, Lifetime, Mailbox};
-use harbor_calls::letter::{ACKNOWLEDGEMENT, FromHome, News, PlanStep, Seal, ToHome, heading};
+use harbor_calls::letter::{ACKNOWLEDGEMENT, Cover, FromHome, News, Seal, ToHome, heading};
 use harbor_calls::{Call, DESKS_TIME, Digest, Extent, MOST_LISTED, Name, Row, Source, Stop};
 use harbor_region::{Desk, NodeKeys};
 use harbor_store::{Disk, Key, Mark};
@@ -20,6 +20,7 @@ use super::table::Entry;
 use super::{Desks, is_settled, place_of};
 use crate::apps::calls::owners;
 use crate::context::Context;
+use crate::custody::{Move, Reason};
 use crate::whereabouts::addressing;
 
 /// Of one dispatcher's letters. Past this, a neighbour that replays one draws one more answer.
@@ -31,10 +32,6 @@ pub struct Abroad {
     dispatchers: BTreeMap<[u8; 32], Dispatcher>,
     /// Each goes once the store's mark has passed this one.
     acknowledgements: VecDeque<(Mark, Envelope)>,
-    /// The serial of the newest plan that this node knew when it last looked.
-    newest_plan: Option<u64>,
-    /// The serials that dispatchers have named since then, by their keys.
-    named_plans: BTreeMap<[u8; 32], u64>,
 }
 
 #[derive(Default)]
@@ -97,12 +94,17 @@ fn write<D: Disk>(
     post_letter(cx, to, kind, sealed)
 }
 
-fn post_letter<D: Disk>(cx: &mut Context<D>, to: &Desk, kind: Kind, sealed: Bytes) -> Option<BundleId> {
+pub(super) fn post_letter<D: Disk>(
+    cx: &mut Context<D>,
+    to: &Desk,
+    kind: Kind,
+    sealed: Bytes,
+) -> Option<BundleId> {
     let lifetime = cx.routes.graph().plan().region.lifetime().max(Lifetime::DEFAULT.duration());
     post(cx, Envelope { to: Mailbox::of(to), kind, lifetime: Lifetime::at_least(lifetime), sealed })
 }
 
-fn is_keeper<D>(cx: &mut Context<D>, desk: &Desk) -> bool {
+pub(super) fn is_keeper<D>(cx: &mut Context<D>, desk: &Desk) -> bool {
     cx.routes.keeper(cx.now, desk.home).is_none_or(|keeper| keeper == cx.me)
 }
 
@@ -153,7 +155,7 @@ impl Desks {
                     && copy.digest != Some(entry.call().content().digest());
                 if is_behind || repeat.is_some() {
                     if let Some((key, _)) = copy.letter.and_then(|id| cx.custody.find(id, |_| true)) {
-                        cx.custody.discard(key);
+                        cx.custody.apply_at(key, Move::End(Reason::Released));
                     }
                     let Some(seal) = Seal::at_gateway(keys, &desk.key) else { break };
                     let Some(id) = write(cx, &seal, desk, name, entry) else {
@@ -172,38 +174,6 @@ impl Desks {
         dues.into_iter().min()
     }
 
-    /// Sends one step to each dispatcher who has named an older plan, and to each one abroad when a new plan comes. Nothing is
-    /// repeated, since she asks for whatever she still lacks. True if any has gone.
-    pub fn mail_plans<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        newest: u64,
-        mut step_after: impl FnMut(u64) -> Option<Bytes>,
-    ) -> bool {
-        let former = self.abroad.newest_plan.replace(newest).filter(|&former| former < newest);
-        if former.is_none() && self.abroad.named_plans.is_empty() {
-            return false;
-        }
-        let (graph, named) = (cx.routes.graph().clone(), std::mem::take(&mut self.abroad.named_plans));
-        let mut mail = |desk: &Desk| {
-            let place = place_of(cx, desk).gateway;
-            let presumed = former.filter(|_| place.is_abroad() && is_keeper(cx, desk));
-            let delta = step_after(named.get(&desk.key).copied().or(presumed)?)?;
-            let [a, b, c, d, ..] = cx.ties.draw().to_le_bytes();
-            let step = PlanStep { nonce: [a, b, c, d], newest, delta };
-            let seal = Seal::at_gateway(self.abroad.keys.as_ref()?, &desk.key)?;
-            let sealed = seal.close(heading(PlanStep::FORM, cx.me.number()), &step);
-            // A radio carries no more of a plan than it would of a text.
-            let is_cheap = place.is_abroad() && cx.routes.outlook(cx.now, place) == Outlook::Fast;
-            let mut kinds = [Kind::Normal].into_iter().chain(is_cheap.then_some(Kind::Bulk));
-            let kind = kinds.find(|kind| sealed.len() <= kind.largest_sealed_bytes());
-            let id = kind.and_then(|kind| post_letter(cx, desk, kind, sealed));
-            cx.tally.count(if id.is_some() { "plans_sent_abroad" } else { "plans_unsent_abroad" });
-            id
-        };
-        graph.plan().region.desks.iter().filter_map(&mut mail).count() > 0
-    }
-
     pub(super) fn acknowledge_letters<D: Disk>(&mut self, cx: &mut Context<D>) {
         while let Some((_, envelope)) =
             self.abroad.acknowledgements.pop_front_if(|(mark, _)| is_settled(cx, *mark))
@@ -212,7 +182,7 @@ impl Desks {
         }
     }
 
-    /// Takes a bundle for this mailbox if it is a listed dispatcher's letter to this node. Any other stays as mail, and is
+    /// Takes a bundle for this mailbox if it is a listed dispatcher's letter that this node can open. Any other stays as mail, and is
     /// tried again when its origin repeats it.
     pub(in crate::apps) fn take_letter<D: Disk>(
         &mut self,
@@ -221,21 +191,34 @@ impl Desks {
         to: Mailbox,
     ) -> Option<()> {
         let graph = cx.routes.graph().clone();
-        let is_ours = graph.plan().region.treaties.is_some() && (to.home, to.hint) == (cx.me, ToHome::HINT);
-        let keys = self.abroad.keys.as_ref().filter(|_| is_ours)?;
+        let (plan, is_for_us) = (graph.plan(), to.hint == ToHome::HINT && !to.home.is_abroad());
+        let keys = self.abroad.keys.as_ref().filter(|_| is_for_us && plan.region.treaties.is_some())?;
         let Envelope { sealed, lifetime, .. } = cx.custody.bundle(cx.now, key)?.envelope;
-        let is_named = |desk: &&Desk| sealed.starts_with(&heading(ToHome::FORM, Mailbox::of(desk).hint));
-        let (desk, ToHome { proof, news }) = (graph.plan().region.desks.iter().filter(is_named))
-            .find_map(|desk| Some((desk, Seal::at_gateway(keys, &desk.key)?.open(&sealed)?)))?;
+        let (desk, ToHome { proof, news }) = match Cover::check(&sealed) {
+            Some((heading, cover)) => {
+                let desk = plan.region.desks.iter().find(|desk| desk.key == cover.by);
+                if desk.is_some() || plan.has_retired_desk(&cover.by) {
+                    self.plans.note_named(cover.by, to.home, cover.serial);
+                }
+                (desk?, cover.open(heading, keys)?)
+            }
+            // One that 0.6.0 stored is sealed for her home alone.
+            None => {
+                let is_named =
+                    |desk: &&Desk| sealed.starts_with(&heading(ToHome::FORM, Mailbox::of(desk).hint));
+                (plan.region.desks.iter().filter(is_named))
+                    .find_map(|desk| Some((desk, Seal::at_gateway(keys, &desk.key)?.open(&sealed)?)))?
+            }
+        };
         self.table.load(cx);
         if !self.abroad.dispatchers.entry(desk.key).or_default().heard.contains(&proof) {
             match news {
                 News::Part(name, row) => self.hear_part(cx, desk, name, row)?,
-                News::Lists(listed, serial) => {
+                News::Lists(listed, _) => {
                     self.hear_list(desk, listed);
-                    self.abroad.named_plans.insert(desk.key, serial);
+                    self.plans.note_asked(desk.key);
                 }
-                News::PlanAfter(serial) => _ = self.abroad.named_plans.insert(desk.key, serial),
+                News::PlanAfter(_) => self.plans.note_asked(desk.key),
             }
             let heard = &mut self.abroad.dispatchers.entry(desk.key).or_default().heard;
             (heard.len() >= MOST_PROOFS).then(|| heard.clear());
@@ -249,6 +232,28 @@ impl Desks {
         Some(())
     }
 
+    /// Her letter may wait here for a home that has died, while this gateway offers its call to others. So whichever can open a
+    /// letter reads what it says of a call that is here, and leaves it on its way.
+    pub(super) fn read_passing_letters<D: Disk>(&mut self, cx: &mut Context<D>) {
+        for key in std::mem::take(&mut cx.custody.watched.letters) {
+            let (graph, Some(keys)) = (cx.routes.graph().clone(), &self.abroad.keys) else { continue };
+            let is_passing =
+                |entry: &crate::custody::Entry| entry.to.home != cx.me && !entry.to.home.is_abroad();
+            if !self.table.is_empty()
+                && cx.custody.index.get(key).is_some_and(|entry| is_passing(&entry))
+                && let Some(bundle) = cx.custody.bundle(cx.now, key)
+                && let Some((heading, cover)) = Cover::check(&bundle.envelope.sealed)
+                && graph.plan().region.desks.iter().any(|desk| desk.key == cover.by)
+                && let Some(ToHome { news: News::Part(name, row), .. }) = cover.open(heading, keys)
+                && let Some(name) = self.table.name_of(name)
+            {
+                self.table.edit(cx, name, |replica| {
+                    replica.change(&replica.call().screen(row.part.content(), graph.plan(), Source::OwnApp))
+                });
+            }
+        }
+    }
+
     /// An open call that she doesn't list is one that she has lost, or has yet to get.
     fn hear_list(&mut self, desk: &Desk, listed: Vec<(Name, Digest)>) {
         let her = self.abroad.dispatchers.entry(desk.key).or_default();
@@ -260,13 +265,14 @@ impl Desks {
         }
     }
 
-    /// `None` if there is no room for it.
+    /// `None` if it must stay as mail.
     fn hear_part<D>(&mut self, cx: &Context<D>, desk: &Desk, name: Name, row: Row) -> Option<()> {
         let (Row { part, extent }, plan) = (row, cx.routes.graph().plan());
         if self.table.get(name).is_none() {
             // A call that is here counts as shown, so a word that she has left with the nodes must not begin one.
             if part.words.values().all(|word| word.sealed.is_empty()) {
-                return Some(());
+                // An heir leaves such a letter for her home, which may have the call.
+                return (desk.home == cx.me).then_some(());
             }
             self.table.has_room(true).then_some(())?;
         }

@@ -20,7 +20,6 @@ use crate::apps::Apps;
 use crate::apps::calls::has_left_island;
 use crate::context::Context;
 use crate::custody::Sender;
-use crate::post;
 use crate::whereabouts::addressing;
 
 const LOOK_GAP: Duration = Duration::from_secs(20);
@@ -141,7 +140,7 @@ impl Apps {
             return;
         }
         let Some(node) = graph.plan().first_heir(desk.home, |node| !is_dark(cx, node)) else { return };
-        let way = if node == cx.me || post::is_linked(cx, node) { Way::Link } else { Way::Urgent };
+        let way = Way::to(cx, node);
         let least_gap = way.pace(cx, node).first_wait * 4;
         let is_attached = cx.directory.get(caller).is_some_and(|known| known.app.is_some());
         if way != Way::Link && kept.dark_since.is_none() && (is_attached || cx.now - kept.since < least_gap) {

@@ -1,11 +1,15 @@
 //! Calls that may belong together although they have different names, as those of a caller who was restored between them.
 //!
 //! Each goes to the gateways of the desks that show the other. Only a dispatcher's app can tell whether they do belong.
-//! An app that was put back unnoticed can't say that it has forgotten a call, so each new one is sought wherever that is cheap.
+//! An app that was put back unnoticed can't say that it has forgotten a call, so each new one is sought at every other desk:
+//! at once by quick links, and otherwise with others, when the air is free.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use harbor_bundle::Instant;
 use harbor_calls::{Call, MOST_WORDS, Name, SIGN_BYTES, Stop};
+use harbor_region::NodeId;
 use harbor_store::Disk;
 use harbor_sync::Pace;
 
@@ -13,6 +17,24 @@ use super::Desks;
 use super::peers::{self, Note, Way};
 use crate::context::Context;
 use crate::post;
+
+/// Calls gather for this long before they are sought beyond quick links, and many are closed meanwhile.
+const GATHERING_TIME: Duration = Duration::from_secs(300);
+/// They wait no longer than this for the radios' queues to empty.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+/// Those of one note, which is then under 2 KB.
+const MOST_SIGNS: usize = 400;
+
+/// The calls that have yet to be sought beyond quick links, by the desks that have shown them.
+#[derive(Default)]
+pub struct Search {
+    calls: BTreeMap<NodeId, BTreeSet<Name>>,
+    since: Option<Instant>,
+}
+
+fn is_quick<D>(cx: &mut Context<D>, node: NodeId) -> bool {
+    post::is_linked(cx, node) && post::pace(cx, node) == Pace::LINK
+}
 
 /// A caller's closed calls must not crowd out her open ones, so there are two indexes.
 #[derive(Default)]
@@ -68,20 +90,50 @@ impl Index {
 }
 
 impl Desks {
-    /// Tells the signs that an app at this stop has just given a call to each other desk's gateway that quick links reach.
-    pub(super) fn seek_kin<D: Disk>(&self, cx: &mut Context<D>, stop: Stop, news: &Call) {
-        for sign in news.signs() {
-            let homes = cx.routes.graph().plan().region.desks.iter().map(|desk| desk.home);
-            for node in BTreeSet::from_iter(homes.chain(self.places.iter().map(|it| it.gateway))) {
-                if post::is_linked(cx, node) && post::pace(cx, node) == Pace::LINK {
-                    peers::send(cx, node, Way::Link, &Note::Seek(stop.desk, sign));
-                }
+    fn other_desks_gateways<D>(&self, cx: &Context<D>) -> BTreeSet<NodeId> {
+        let plan = cx.routes.graph().plan();
+        let all =
+            plan.region.desks.iter().map(|desk| desk.home).chain(self.places.iter().map(|it| it.gateway));
+        all.filter(|&node| node != cx.me && plan.key(node).is_some() && !node.is_abroad()).collect()
+    }
+
+    /// Tells the other desks' gateways the signs that an app at this stop has just given a call.
+    pub(super) fn seek_kin<D: Disk>(&mut self, cx: &mut Context<D>, stop: Stop, name: Name, news: &Call) {
+        let signs = Vec::from_iter(news.signs());
+        for node in self.other_desks_gateways(cx).into_iter().filter(|_| !signs.is_empty()) {
+            if is_quick(cx, node) {
+                peers::send(cx, node, Way::Link, &Note::Seek(stop.desk, signs.clone()));
+            } else {
+                self.search.calls.entry(stop.desk).or_default().insert(name);
+                self.search.since.get_or_insert(cx.now);
             }
         }
     }
 
-    pub(super) fn hear_seeker<D>(&mut self, cx: &Context<D>, stop: Stop, sign: [u8; SIGN_BYTES]) {
-        for name in Vec::from_iter(self.table.kin.present.with(u32::from_be_bytes(sign).into())) {
+    /// Returns when to look again.
+    pub(super) fn seek_far_kin<D: Disk>(&mut self, cx: &mut Context<D>) -> Option<Instant> {
+        let since = self.search.since?;
+        let wait = if cx.routes.quiet_since().is_some() { GATHERING_TIME } else { LONGEST_WAIT };
+        if cx.now < since + wait {
+            return Some((since + wait).min(cx.now + GATHERING_TIME));
+        }
+        for (desk, names) in std::mem::take(&mut self.search).calls {
+            for node in self.other_desks_gateways(cx) {
+                // A gateway that has the call finds its kin by itself.
+                let calls = names.iter().filter_map(|&name| self.table.exactly(name));
+                let calls = calls.filter(|entry| entry.is_open && !entry.replica.peers().contains(&node));
+                for signs in Vec::from_iter(calls.flat_map(|entry| entry.call().signs())).chunks(MOST_SIGNS) {
+                    let way = if post::is_linked(cx, node) { Way::Link } else { Way::Calm };
+                    peers::send(cx, node, way, &Note::Seek(desk, signs.to_vec()));
+                }
+            }
+        }
+        None
+    }
+
+    pub(super) fn hear_seeker<D>(&mut self, cx: &Context<D>, stop: Stop, signs: &[[u8; SIGN_BYTES]]) {
+        let clues = signs.iter().take(MOST_SIGNS).map(|&sign| u32::from_be_bytes(sign).into());
+        for name in Vec::from_iter(clues.flat_map(|clue| self.table.kin.present.with(clue))) {
             if self.table.exactly(name).is_some_and(|entry| entry.is_member()) {
                 self.table.edit(cx, name, |replica| replica.change(&Call::of_stop(stop, 0)));
             }

@@ -1,10 +1,10 @@
 //! Calls that a desk has shown. From then on only gateways move one, and always whole.
 //!
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
-//! with it, and `peers` the other gateways and the mirror, with `overdue`. `moving` finds a person for each call that needs one, and
+//! with it, and `peers` the other gateways and the mirror, with `overdue`. `moving` finds a person for each call that needs one, `room` for one that a staffed desk leaves, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
 //! `kin` brings together those that may be parts of one, `carried` puts them on a USB stick, and `round` sends them through a neighbour.
-//! `abroad` does by mail for a dispatcher in another county what `staff` does for one who is here.
+//! `abroad` does by mail for a dispatcher in another county what `staff` does for one who is here, and `plans` keeps her plan up to date.
 
 mod abroad;
 mod callers;
@@ -14,6 +14,8 @@ mod kin;
 mod moving;
 mod overdue;
 mod peers;
+mod plans;
+mod room;
 mod round;
 mod staff;
 mod stuck;
@@ -33,8 +35,11 @@ use super::calls::{dispatcher, has_left_island};
 use crate::context::Context;
 use abroad::Abroad;
 use callers::Callers;
+use kin::Search;
 use peers::Peers;
 pub(super) use peers::is_about_move;
+use plans::Plans;
+use room::Room;
 use round::Round;
 use staff::Staff;
 pub use table::Edition;
@@ -47,7 +52,10 @@ pub struct Desks {
     staff: Staff,
     peers: Peers,
     callers: Callers,
+    room: Room,
+    search: Search,
     round: Round,
+    plans: Plans,
     abroad: Abroad,
     /// Where the plan's dispatchers were known to work at the last look.
     places: BTreeSet<Stop>,
@@ -63,7 +71,10 @@ impl Desks {
             staff: Staff::new(now),
             peers: Peers::default(),
             callers: Callers::default(),
+            room: Room::default(),
+            search: Search::default(),
             round: Round::default(),
+            plans: Plans::default(),
             abroad: Abroad::default(),
             places: BTreeSet::new(),
             has_new_plan: false,
@@ -96,6 +107,10 @@ impl Desks {
         std::mem::take(&mut self.table.changed_editions)
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.table.changed_editions.is_empty()
+    }
+
     /// Takes in the calls of another log, or of the second folder.
     pub fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
         self.table.load(cx);
@@ -125,7 +140,10 @@ impl Desks {
     }
 
     pub(super) fn deadline(&self) -> Option<Instant> {
-        [self.next_look, self.peers.deadline(), self.callers.deadline()].into_iter().flatten().min()
+        [self.next_look, self.peers.deadline(), self.callers.deadline(), self.room.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
@@ -137,6 +155,8 @@ impl Desks {
         }
         self.staff.review(cx);
         self.listen(cx);
+        self.read_passing_letters(cx);
+        self.offer_room(cx);
         // Whatever has woken the node may have ended an attachment, or brought word of a move or a route.
         let soonest = self.last_look + LOOK_GAP;
         self.next_look = (!self.table.is_empty()).then_some(soonest);
@@ -148,10 +168,14 @@ impl Desks {
                 self.table.touch_all();
             }
             self.table.forget_old(cx);
-            self.next_look = [self.find_people(cx), self.send_round(cx), self.write_abroad(cx)]
-                .into_iter()
-                .flatten()
-                .min();
+            let dues = [
+                self.find_people(cx),
+                self.ask_for_room(cx),
+                self.seek_far_kin(cx),
+                self.send_round(cx),
+                self.write_abroad(cx),
+            ];
+            self.next_look = dues.into_iter().flatten().min();
             self.peers.entrust(cx, &self.table);
         }
         while let Some(name) = self.table.poll_touched() {

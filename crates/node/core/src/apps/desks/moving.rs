@@ -1,11 +1,12 @@
 //! Finding a person for each call that needs one: its keeper moves it on, and others act if the keeper is lost.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, MOST_DISPATCHERS};
 use harbor_calls::{Call, DESKS_TIME, Name, Staffing, Stop, initials};
-use harbor_region::Desk;
+use harbor_region::{Desk, Plan};
 use harbor_store::Disk;
 
 use super::peers::Peers;
@@ -104,13 +105,8 @@ impl Desks {
     fn move_on<D: Disk>(&mut self, cx: &mut Context<D>, name: Name, ways: &Ways) -> bool {
         let (ways, plan) = (ways.get_or_init(|| find_ways(cx, &self.peers)), cx.routes.graph().plan());
         let Some(entry) = self.table.get_mut(name) else { return false };
-        let is_untried = |(stop, key): &&(Stop, [u8; 32])| {
-            let is_only_heir = !self.places.contains(stop) && entry.call().shown_at.contains(&stop.desk);
-            !is_only_heir
-                && !entry.call().has_been_to(*stop)
-                && !entry.call().is_declined_by(plan, initials(key))
-        };
-        let Some(&(stop, _)) = ways.iter().find(is_untried) else {
+        let Some(&(stop, _)) = ways.iter().find(|&&way| is_untried(plan, &self.places, entry.call(), way))
+        else {
             entry.rests_until = cx.now + RETRY_TIME;
             self.open_to_anyone(cx, name);
             return false;
@@ -125,8 +121,19 @@ impl Desks {
     }
 }
 
+/// Whether a call may still go to this dispatcher at this stop. `places` are where dispatchers are known to work.
+pub(super) fn is_untried(
+    plan: &Plan,
+    places: &BTreeSet<Stop>,
+    call: &Call,
+    (stop, key): (Stop, [u8; 32]),
+) -> bool {
+    let is_only_heir = !places.contains(&stop) && call.shown_at.contains(&stop.desk);
+    !is_only_heir && !call.has_been_to(stop) && !call.is_declined_by(plan, initials(&key))
+}
+
 /// A dispatcher whose gateway has gone is sought at their home's heir, which knows where they are.
-fn find_ways<D>(cx: &mut Context<D>, peers: &Peers) -> Vec<(Stop, [u8; 32])> {
+pub(super) fn find_ways<D>(cx: &mut Context<D>, peers: &Peers) -> Vec<(Stop, [u8; 32])> {
     let graph = cx.routes.graph().clone();
     let rank = |desk: &Desk| {
         let mut stop = place_of(cx, desk);

@@ -22,6 +22,7 @@ use super::Desks;
 use super::overdue::Sent;
 use super::table::{Entry, Table};
 use crate::context::Context;
+use crate::custody::{Move, Reason};
 use crate::post::{self, Topic};
 use crate::whereabouts::DESK_NOTE_V1;
 
@@ -40,6 +41,10 @@ const NOTE_BYTES: usize = 2000;
 const NOTE_LIFE: Duration = Duration::from_secs(86_400);
 /// A repeat waits for the square of a full note's toll over this, as both its cost and the queues ahead grow with that.
 const TOLL_SCALE: Duration = Duration::from_secs(10);
+/// The most that a note of several moves may cost. That is a full note at the usual duty, and two calls at a tenth of it.
+const MOVE_TOLL: Duration = Duration::from_secs(100);
+/// A call's moves to so many stops go before all texts. Later ones are upkeep, which has only a share of a scarce radio.
+const FIRST_STOPS: usize = 3;
 /// A longer row goes without its replies. It then fits a letter, and a note.
 const LARGEST_ROW_BYTES: usize = 48 << 10;
 
@@ -68,8 +73,19 @@ pub enum Note {
     Back(NodeId),
     /// A call's whole [`Row`], which has come by hand.
     Carried(Name, Bytes),
-    /// This desk has just shown a call with this sign, and wants any other open one that has it.
-    Seek(NodeId, [u8; SIGN_BYTES]),
+    /// This desk has shown calls with these signs, and wants any other open ones that have them.
+    Seek(NodeId, Vec<[u8; SIGN_BYTES]>),
+    /// Calls wait here at a staffed desk. It is answered once a desk there has room.
+    Busy,
+    Room {
+        desk: NodeId,
+        calls: u8,
+    },
+    /// By way of a neighbour, to a gateway that may only be cut off. Nodes would take a repeat without the nonce for a copy.
+    Hail {
+        is_answer: bool,
+        nonce: u32,
+    },
 }
 
 #[derive(Default)]
@@ -124,6 +140,11 @@ struct Shared<'a, 'b, D> {
 }
 
 impl Way {
+    /// For a single note that a person may be waiting for.
+    pub fn to<D>(cx: &mut Context<D>, node: NodeId) -> Self {
+        if node == cx.me || post::is_linked(cx, node) { Self::Link } else { Self::Urgent }
+    }
+
     const QUICKEST_FIRST: [Self; 4] = [Self::Link, Self::Move, Self::Urgent, Self::Calm];
 
     /// Custody seldom loses a note, so one is repeated only as often as the scarcest radio on its way can well afford.
@@ -135,8 +156,10 @@ impl Way {
         };
         let toll = cx.routes.toll(cx.now, journey_to(target)).min(NOTE_LIFE);
         let first_wait = toll.mul_f64(toll.div_duration_f64(TOLL_SCALE)).clamp(least_wait, NOTE_LIFE / 2);
+        // A note joins the emergencies only whole, so on a scarce radio a long one would take none of its calls on.
+        let affordable = NOTE_BYTES as f64 * MOVE_TOLL.div_duration_f64(toll.max(MOVE_TOLL));
         Pace {
-            message_bytes: NOTE_BYTES,
+            message_bytes: if self == Self::Move { affordable as usize } else { NOTE_BYTES },
             most_under_way: 1,
             first_wait,
             longest_wait: NOTE_LIFE.min(first_wait * 16),
@@ -191,6 +214,10 @@ fn is_urgent(name: Name, entry: &Entry, peer: NodeId, owed: &Call) -> bool {
 
 fn is_move(entry: &Entry, peer: NodeId, owed: &Call) -> bool {
     entry.need.is_some_and(|(keeper, _)| keeper.gateway == peer && owed.has_been_to(keeper))
+}
+
+fn is_well_travelled(entry: &Entry) -> bool {
+    entry.call().stops.values().filter(|&&turn| turn > 0).count() > FIRST_STOPS
 }
 
 /// Whether a note about calls moves any, or confirms a move.
@@ -306,7 +333,9 @@ impl Peers {
             Reach::None => return,
             Reach::Link => Way::Link,
             Reach::Notes if !entry.replica.is_needed_by(node) => return,
-            Reach::Notes if gateway.owes(Way::Move, name) || is_move(entry, node, owed) => Way::Move,
+            Reach::Notes if gateway.owes(Way::Move, name) => Way::Move,
+            Reach::Notes if is_move(entry, node, owed) && is_well_travelled(entry) => Way::Urgent,
+            Reach::Notes if is_move(entry, node, owed) => Way::Move,
             Reach::Notes if gateway.owes(Way::Urgent, name) || is_urgent(name, entry, node, owed) => {
                 Way::Urgent
             }
@@ -369,7 +398,7 @@ impl Peers {
                 {
                     let last = gateway.notes.remove(&way);
                     if let Some((key, _)) = last.as_ref().and_then(|it| cx.custody.find(it.id, |_| true)) {
-                        cx.custody.discard(key);
+                        cx.custody.apply_at(key, Move::End(Reason::Released));
                     }
                     if let Some(id) = send(cx, peer, way, &note(peer, way, message)) {
                         let repeated = last.as_ref().filter(|_| sync.is_unanswered());
@@ -500,7 +529,10 @@ impl Desks {
                     self.peers.review_way(cx, &mut self.table, node)
                 }
                 Note::Gone(_) | Note::Back(_) => {}
-                Note::Seek(desk, sign) => self.hear_seeker(cx, Stop { desk, gateway: from }, sign),
+                Note::Seek(desk, signs) => self.hear_seeker(cx, Stop { desk, gateway: from }, &signs),
+                Note::Busy => self.room.hear_question(cx.now, from),
+                Note::Room { desk, calls } => self.take_room(cx, Stop { desk, gateway: from }, calls),
+                Note::Hail { is_answer, .. } => self.round.hear_hail(cx, from, is_answer),
                 Note::AskAfter(call) => self.answer_for(cx, call),
                 Note::Carried(name, row) => _ = hear_row(cx, &mut self.table, from, name, &row, false),
             }

@@ -183,7 +183,7 @@ impl Apps {
                 });
                 table.touch(name);
                 if table.exactly(name).is_some_and(|entry| entry.need.is_some()) {
-                    self.desks.seek_kin(cx, stop, &news);
+                    self.desks.seek_kin(cx, stop, name, &news);
                 }
                 self.note_copies_sent_on(cx, &call);
             }

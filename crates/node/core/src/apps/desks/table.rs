@@ -38,6 +38,9 @@ pub struct Table {
     bytes: u64,
     /// Of those, the calls that are [shelved](Entry::is_shelved).
     shelved_bytes: u64,
+    /// The sizes of the records that have only such calls' marks, oldest first.
+    stubs: BTreeMap<(Duration, Name), u64>,
+    stub_bytes: u64,
     /// Records that wait for the first turn, which brings the plan and the clock.
     replayed: Vec<(Option<Key>, Record)>,
     earlier: Earlier,
@@ -65,7 +68,7 @@ pub struct Entry {
     changed: Duration,
     key: Option<Key>,
     bytes: u64,
-    /// It is closed, and has given up its room on the disk. Those who missed the close may still ask for it.
+    /// It is closed, and the disk has at most its marks. Those who missed the close may still ask for it.
     is_shelved: bool,
 }
 
@@ -296,10 +299,18 @@ impl Table {
             let (call, mirrors) = (entry.call().clone(), entry.replica.mirrors().clone());
             let (changed_s, is_owed) = (entry.changed.as_secs(), entry.replica.owes_anyone());
             let record = Record { name, call, mirrors, changed_s, is_owed }.encode();
-            self.shelved_bytes -= if std::mem::take(&mut entry.is_shelved) { entry.bytes } else { 0 };
+            if std::mem::take(&mut entry.is_shelved) {
+                self.shelved_bytes -= entry.bytes;
+                let stubs = self.stubs.extract_if(.., |&(_, it), _| it == name);
+                self.stub_bytes -= stubs.map(|(_, bytes)| bytes).sum::<u64>();
+            }
             self.bytes -= std::mem::replace(&mut entry.bytes, record.len() as u64);
             self.bytes += entry.bytes;
-            if entry.key.is_some() || self.bytes - self.shelved_bytes <= room {
+            // A close is always written, as it soon shrinks to its marks.
+            if entry.key.is_some()
+                || !entry.is_open && !entry.call().is_unmarked()
+                || self.bytes - self.shelved_bytes <= room
+            {
                 let Ok(key) = store.put(&record) else { return self.rewrite(name) };
                 self.replaced.extend(entry.key.replace(key));
                 self.set_edition(name, Some((key, &record)));
@@ -323,7 +334,7 @@ impl Table {
     }
 
     /// It stays well clear of the limits, so that calls which come before the next look have room.
-    pub fn forget_old<D: Disk>(&mut self, cx: &Context<D>) {
+    pub fn forget_old<D: Disk>(&mut self, cx: &mut Context<D>) {
         let (uptime, mut after) = (cx.custody.clock.uptime(cx.now), Default::default());
         let room = cx.custody.quota_bytes() / QUOTA_DIVISOR / 2;
         let lacks_memory =
@@ -342,7 +353,7 @@ impl Table {
                 break;
             }
             if !entry.is_open && entry.is_current(cx) && !lacks_memory(self) {
-                self.shelve(name);
+                self.shelve(cx, name, room);
             } else if !entry.is_open || is_old && (entry.need.is_none() || !entry.is_member()) {
                 let trace = Some(entry.call().trace()).filter(|it| is_old && !it.is_empty());
                 match trace {
@@ -354,12 +365,26 @@ impl Table {
         }
     }
 
-    fn shelve(&mut self, name: Name) {
-        if let Some(entry) = self.entries.get_mut(&name).filter(|entry| !entry.is_shelved) {
-            entry.is_shelved = true;
-            self.shelved_bytes += entry.bytes;
-            self.replaced.extend(entry.key.take());
-            self.set_edition(name, None);
+    /// Its marks stay on the disk, where those of all such calls have this much room. A restart then reopens none of them.
+    fn shelve<D: Disk>(&mut self, cx: &mut Context<D>, name: Name, room: u64) {
+        let Some(entry) = self.entries.get_mut(&name).filter(|entry| !entry.is_shelved) else { return };
+        let (call, changed_s) = (entry.call().trace(), entry.changed.as_secs());
+        let stub = Record { name, call, mirrors: BTreeSet::new(), changed_s, is_owed: false }.encode();
+        let key = cx.custody.store_mut().put(&stub).ok();
+        entry.is_shelved = true;
+        self.shelved_bytes += entry.bytes;
+        self.replaced.extend(std::mem::replace(&mut entry.key, key));
+        self.stubs.insert((entry.changed, name), stub.len() as u64);
+        self.stub_bytes += stub.len() as u64;
+        self.set_edition(name, key.map(|key| (key, &stub[..])));
+        while self.stub_bytes > room
+            && let Some(((_, oldest), bytes)) = self.stubs.pop_first()
+        {
+            self.stub_bytes -= bytes;
+            if let Some(entry) = self.entries.get_mut(&oldest).filter(|entry| entry.is_shelved) {
+                self.replaced.extend(entry.key.take());
+                self.set_edition(oldest, None);
+            }
         }
     }
 
@@ -389,6 +414,7 @@ impl Table {
         self.by_age.remove(&(entry.changed, name));
         self.bytes -= entry.bytes;
         self.shelved_bytes -= if entry.is_shelved { entry.bytes } else { 0 };
+        self.stub_bytes -= self.stubs.remove(&(entry.changed, name)).unwrap_or(0);
         self.replaced.extend(entry.key);
         self.set_edition(name, None);
         Some(entry)

@@ -30,6 +30,25 @@ fn a_mirror_that_was_off_hands_back_only_what_was_not_released() {
 }
 
 #[test]
+fn what_was_released_stays_so_although_its_mirror_has_sent_it_on_meanwhile() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (bob, mail) = super::waiting_mail(&mut rig, 0);
+    let mirror = rig.kill(1);
+    rig.attach(0, 0);
+    mail[1..].iter().for_each(|envelope| rig.release(0, envelope.id()));
+    rig.run_s(5);
+    let ward = rig.kill(0);
+    rig.start(1, mirror);
+    rig.run_s(300);
+    assert_eq!(rig.tally(1, "sent_for_ward"), 3);
+    rig.start(0, ward);
+    rig.run_s(30);
+    rig.attach(bob, 0);
+    rig.run_s(5);
+    assert_eq!(mail.each_ref().map(|it| rig.apps[bob].copies_of(it) > 0), [true, false, false]);
+}
+
+#[test]
 fn a_video_that_its_senders_app_has_forgotten_frees_her_share_once_it_is_taken() {
     for was_foreseen in [false, true] {
         let mut rig = Rig::line(&[16]);

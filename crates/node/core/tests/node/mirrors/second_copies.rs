@@ -1,5 +1,7 @@
 //! Every saved message that waits has a second copy, however it came there and whatever else waits.
 
+use std::time::Duration;
+
 use harbor_bundle::{Envelope, Instant, Kind};
 use harbor_stack::{Input, SecondFolder};
 use harbor_store::MemoryDisk;
@@ -330,4 +332,21 @@ fn a_second_folder_that_opens_late_hands_back_only_what_was_not_released() {
     let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
     run_with(&mut rig, &mut folder, 10);
     assert!(is_shown(&mut rig, bob, 0, &kept) && rig.apps[bob].copies_of(&cancelled) == 0);
+}
+
+#[test]
+fn the_last_text_before_a_restart_stays_released_although_its_time_was_rounded_up() {
+    let mut rig = Rig::line(&[64]);
+    let mut folder = SecondFolder::open(MemoryDisk::default(), 64 << 20, 1).unwrap();
+    let (ann, bob) = neighbours(&mut rig);
+    rig.now += Duration::from_micros(500);
+    let cancelled = rig.post(ann, bob, Kind::Normal);
+    run_with(&mut rig, &mut folder, 1);
+    rig.restart(0);
+    rig.attach(ann, 0);
+    rig.release(ann, cancelled.id());
+    rig.run_s(5);
+    let mut folder = SecondFolder::open(folder.store_mut().disk().as_synced(), 64 << 20, 2).unwrap();
+    run_with(&mut rig, &mut folder, 10);
+    assert!(!is_shown(&mut rig, bob, 0, &cancelled));
 }

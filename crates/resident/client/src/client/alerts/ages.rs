@@ -32,6 +32,12 @@ fn before(now: Instant, age: Duration) -> Instant {
     Instant::ZERO + (now - Instant::ZERO).saturating_sub(age)
 }
 
+/// A CAP file that was sent later than this age allows shows its signer to be slow, and must end when it says.
+pub(super) fn outdates_signer(signed: &Signed, age: Duration) -> bool {
+    let signers_time = unix(signed.issued_s) + age.min(LONGEST_LIFETIME);
+    signed.alert().extras.source.is_some_and(|source| unix(source.sent_s) > signers_time + SOURCE_SLACK)
+}
+
 impl<S: Storage> Client<S> {
     pub(super) fn note_at_age(&self, now: Instant, age: Duration) -> Note {
         let hearing = Hearing { is_untold: true, lead_s: 0, guessed: now - self.readings(now).counted };
@@ -48,13 +54,7 @@ impl<S: Storage> Client<S> {
         oldest: Duration,
     ) -> Option<Note> {
         let signers_time = unix(signed.issued_s) + oldest.min(LONGEST_LIFETIME);
-        // A file that was sent later shows its signer to be slow, and must end when it says.
-        if signed
-            .alert()
-            .extras
-            .source
-            .is_some_and(|source| unix(source.sent_s) > signers_time + SOURCE_SLACK)
-        {
+        if outdates_signer(signed, oldest) {
             return None;
         }
         let lead = self.alerts.gateway_time(now).unwrap_or(self.wall(now)) - signers_time;

@@ -8,7 +8,7 @@ use crate::Storage;
 use crate::client::Client;
 
 impl<S: Storage> Client<S> {
-    fn warnable(&self) -> Nodes {
+    pub(super) fn warnable(&self) -> Nodes {
         self.alerts.plan.iter().flat_map(|plan| harbor_alert::warnable(&plan.region)).collect()
     }
 
@@ -25,7 +25,7 @@ impl<S: Storage> Client<S> {
             if alerts.is_empty() { Vec::new() } else { Ruling::of(&alerts, &self.warnable()) };
     }
 
-    fn ruling(&self, signed: &Signed) -> Option<&Ruling> {
+    pub(super) fn ruling(&self, signed: &Signed) -> Option<&Ruling> {
         self.alerts.rulings.iter().find(|it| it.alert == signed.id)
     }
 

@@ -1,10 +1,9 @@
 //! Signing this app's own alerts, and offering them to its node.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use harbor_alert::{
-    Alert, AlertError, Extras, LONGEST_LIFETIME, Line, MOST_CURRENT, Signed, Source, Warning,
-};
+use harbor_alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Line, Signed, Source, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{BulletinId, BulletinRequest, GatewayClock, ToNode};
 
@@ -19,7 +18,8 @@ fn unix_s(time: Instant) -> u32 {
 
 fn redating(signed: &Signed) -> Extras {
     let alert = signed.alert();
-    Extras { first_dated_s: Some(alert.first_dated_s()), source: alert.extras.source, ..Extras::default() }
+    let (first_dated_s, Extras { source, is_time_unsure, .. }) = (Some(alert.first_dated_s()), alert.extras);
+    Extras { first_dated_s, source, is_time_unsure, ..Extras::default() }
 }
 
 /// The version that a new one revises.
@@ -65,6 +65,7 @@ impl<S: Storage> Client<S> {
             return Err(Error::NotAlerter);
         }
         let (number, revised) = revised.unzip();
+        self.make_room_for_thread(now, revised, warning.is_some())?;
         let earlier = self.alerts.ledger.iter().find(|(it, _)| Some(it.id) == revised);
         if earlier.is_none() && (revised.is_some() || warning.is_none()) {
             return Err(Error::UnknownAlert);
@@ -74,9 +75,7 @@ impl<S: Storage> Client<S> {
             if was_test == Some(!warning.is_test) {
                 return Err(if warning.is_test { Error::AlertIsReal } else { Error::AlertIsDrill });
             }
-            if self.own_alerts_in_force(now).filter(|&id| Some(id) != revised).count() >= MOST_CURRENT {
-                return Err(Error::TooManyAlerts);
-            }
+            warning.check()?;
         }
         // A key has one version of each line, and that is for the line's head.
         let follows =
@@ -104,20 +103,15 @@ impl<S: Storage> Client<S> {
         self.keep_alert(
             now,
             signed.clone(),
-            Note { term, moved_s, issued_in: self.time_in_boot(now), ..Note::own(now) },
+            Note { term, moved_s, issued_in: self.time_in_boot(now), is_of_this_run: true, ..Note::own(now) },
         );
         self.put_alerts();
         self.tell_node(ToNode::Bulletin(self.offer_of(now, &signed, Duration::ZERO)));
         Ok(signed)
     }
 
-    /// Call it at a start, if the device's steady clock counts from its boot, with a number that no other boot has.
-    pub fn set_boot(&mut self, boot: u64) {
-        self.alerts.boot = Some(boot);
-    }
-
     fn time_in_boot(&self, now: Instant) -> Option<(u64, Instant)> {
-        Some((self.alerts.boot?, self.clock.as_ref()?.devices_steady(now)))
+        self.clock.as_ref()?.time_in_boot(now)
     }
 
     /// The latest that a waiting alert can have been issued, once the app is known to have `missed` some time. That may
@@ -135,13 +129,9 @@ impl<S: Storage> Client<S> {
     fn offer_of(&self, now: Instant, signed: &Signed, age: Duration) -> BulletinRequest {
         let neighbours = self.neighbours_time(now).filter(|_| signed.alert().extras.source.is_some());
         let latest = Some(self.wall(now)).max(self.gateway_time(now)).max(neighbours);
-        let is_age_whole = latest <= Some(unix(signed.issued_s) + age + TOLERANCE + LEAST_LEAP);
+        let is_age_whole = latest <= Some(unix(signed.issued_s) + age + TOLERANCE + LEAST_LEAP)
+            && !signed.alert().extras.is_time_unsure;
         BulletinRequest::Issue { alert: signed.bytes().clone(), age, is_age_whole }
-    }
-
-    fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = BulletinId> {
-        let own = self.alerts(now).filter(|alert| alert.signed.thread.key == self.card().key);
-        own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.id)
     }
 
     /// The Unix time by the clock of the last gateway in this run.
@@ -214,6 +204,11 @@ impl<S: Storage> Client<S> {
         extras.lead_s = start_s.map_or(0, |start_s| issued_s.saturating_sub(start_s));
         extras.origin = earlier.map(|it| it.line.origin).filter(|&it| it != Line::origin_of(&key));
         extras.sequels = sequels::merge(inherited, extras.sequels, warning.as_ref().map(|it| &it.area));
+        // Otherwise it might be the first to go itself.
+        let kept_s = match ledger.next_to_go(key).map(|(it, _)| it.issued_s.saturating_add(it.kept_s)) {
+            Some(end_s) if issued_s.saturating_add(kept_s) <= end_s => LONGEST_LIFETIME.as_secs() as u32,
+            _ => kept_s,
+        };
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras: Extras::default() };
         let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
         let bare = Extras { origin: extras.origin, ..Extras::default() };
@@ -240,25 +235,47 @@ impl<S: Storage> Client<S> {
         let unsaved = self.alerts.ledger.iter().filter(|(it, note)| note.is_unsaved && !self.is_replaced(it));
         for (signed, note) in Vec::from_iter(unsaved.cloned()) {
             let heard = self.latest_issue(now, &note, missed);
-            let date = self.mended_date(now, &signed, &note, heard, last);
+            let (date, is_guess) = self.mended_date(now, &signed, &note, heard, last);
+            // Its age is at least what was counted, and at most what its date makes it, unless that is a guess.
+            let is_counted = note.is_of_this_run || self.is_of_this_boot(now, &note);
+            let is_time_unsure = is_guess && !is_counted;
+            let may_be_newer = date + TOLERANCE < self.date_by_age(now, heard);
+            let is_in_question =
+                note.is_in_question || note.term.is_none() && (is_time_unsure || may_be_newer);
             let shift_s = unix_s(date).saturating_sub(signed.issued_s);
-            self.edit_alert(signed.id, |note| note.heard = heard);
+            self.edit_alert(signed.id, |note| (note.heard, note.is_in_question) = (heard, is_in_question));
             if let Some(term) = note.term {
                 self.advance_term(now, &signed, heard, term);
             } else if shift_s > 0 {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
-                let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..redating(&signed) };
+                let mut extras = Extras { doubt_s: self.doubt_s(now), sequels, ..redating(&signed) };
+                extras.is_time_unsure |= is_time_unsure;
                 if let Ok(again) = self.sign_alert(date, None, Follows::own(&signed), warning, extras) {
-                    self.keep_alert(now, again, Note::own(heard));
+                    let Note { issued_in, is_of_this_run, .. } = note;
+                    self.keep_alert(
+                        now,
+                        again,
+                        Note { is_in_question, issued_in, is_of_this_run, ..Note::own(heard) },
+                    );
                 }
             }
             self.put_alerts();
         }
     }
 
+    fn is_of_this_boot(&self, now: Instant, note: &Note) -> bool {
+        note.issued_in.zip(self.time_in_boot(now)).is_some_and(|((its, _), (ours, _))| its == ours)
+    }
+
+    /// The latest date that an alert can have.
+    fn date_by_age(&self, now: Instant, heard: Instant) -> Instant {
+        Instant::ZERO + (self.alert_date(now) - Instant::ZERO).saturating_sub(now - heard)
+    }
+
     /// The date that a waiting alert's clock gave it, plus as much as that clock was slow. It may have been put right
     /// since. The alert's age leaves out time for which the app was closed, so it overrules only a date in doubt.
+    /// True if it has.
     fn mended_date(
         &self,
         now: Instant,
@@ -266,25 +283,43 @@ impl<S: Storage> Client<S> {
         note: &Note,
         heard: Instant,
         last: &Readings,
-    ) -> Instant {
+    ) -> (Instant, bool) {
         let issued = unix(signed.issued_s.saturating_sub(note.moved_s));
         let lag = self.lag_behind_gateway(now);
         let by_lag = if issued <= self.wall(now) + TOLERANCE { issued + lag } else { issued };
-        let by_age = Instant::ZERO + (self.alert_date(now) - Instant::ZERO).saturating_sub(now - heard);
+        let by_age = self.date_by_age(now, heard);
         // Times that had passed when it was issued, unless this gateway shows their clocks to be fast.
         let is_possible = |time: &Instant| *time <= by_age + TOLERANCE;
         let by_last = (note.heard >= last.steady)
             .then(|| last.gateway + (note.heard - last.steady))
             .filter(is_possible);
         let by_doubt = Some(issued + seconds(signed.alert().extras.doubt_s)).filter(is_possible);
-        let latest = if by_last.max(by_doubt) > Some(by_lag + TOLERANCE) {
+        let is_impossible = by_last.max(by_doubt) > Some(by_lag + TOLERANCE);
+        let latest = if is_impossible {
             by_age
         } else {
             let made_good =
                 by_last.map_or(Duration::ZERO, |_| (last.gateway - last.device).saturating_sub(lag));
             by_age.min(by_lag + made_good)
         };
-        if latest > by_lag + TOLERANCE { latest } else { by_lag }
+        if latest > by_lag + TOLERANCE { (latest, is_impossible) } else { (by_lag, false) }
+    }
+
+    /// Signs one of this app's own again with the same words and end, so that nodes keep it for longer.
+    pub(super) fn renew_alert(&mut self, now: Instant, signed: &Signed, note: Note) -> Result<(), Error> {
+        let alert = signed.alert();
+        let (start_s, extras) =
+            (alert.start_s(), Extras { doubt_s: alert.extras.doubt_s, ..redating(signed) });
+        let again = self.sign_alert(
+            self.alert_date(now),
+            Some(start_s),
+            Follows::own(signed),
+            alert.warning,
+            extras,
+        )?;
+        self.tell_node(ToNode::Bulletin(self.offer_of(now, &again, now - note.heard)));
+        self.keep_alert(now, again, Note { is_unsaved: true, ..note });
+        Ok(())
     }
 
     /// Signs a waiting alert again with the date that it would have had at this gateway, and with the same end.
@@ -318,12 +353,19 @@ impl<S: Storage> Client<S> {
         };
         let offer = |(signed, note): &(Signed, Note)| {
             let by_date = self.true_time(now).map_or(Duration::ZERO, |time| time - unix(signed.issued_s));
-            let age = (now - note.heard).max(by_date);
+            // Nodes would drop one that a wrong date makes too old.
+            let age = if note.is_in_question && note.is_unsaved {
+                now - note.heard
+            } else {
+                (now - note.heard).max(by_date)
+            };
             let is_due = self.is_alerter() && (age < seconds(signed.kept_s) || note.is_unsaved);
             is_due.then(|| self.offer_of(now, signed, age))
         };
-        let (ended, whole): (Vec<_>, Vec<_>) = (self.alerts.ledger.iter().filter(is_wanted))
+        let (ended, mut whole): (Vec<_>, Vec<_>) = (self.alerts.ledger.iter().filter(is_wanted))
             .partition(|(it, _)| self.is_replaced(it) || self.is_narrowed(it));
+        // While the key is over its allowance, the latest word waits behind no earlier one.
+        whole.sort_by_key(|(it, note)| note.is_unsaved.then_some(Reverse(it.issued_s)));
         for request in Vec::from_iter(whole.into_iter().chain(ended.into_iter().rev()).filter_map(offer)) {
             self.tell_node(ToNode::Bulletin(request));
         }

@@ -1,9 +1,12 @@
 //! Alerts: checking and keeping those that come, and what each means for this resident.
 
+mod afar;
 mod ages;
 mod incidents;
 mod issuing;
 mod lines;
+mod places;
+mod room;
 mod saving;
 mod sequels;
 mod term;
@@ -12,9 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Alert, Area, Ledger, Ruling, Signed, Warning};
+use harbor_alert::{Alert, Area, Ledger, Nodes, Ruling, Signed, Warning};
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, ToNode};
 use harbor_bundle::{Instant, ResidentKey};
+use harbor_notice::{Notice, NoticeError, Signers};
 use harbor_region::{NodeId, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -40,9 +44,9 @@ pub struct Alerts {
     gateway_clock: Option<(Instant, Instant)>,
     /// The same for the latest clock among that gateway's neighbours, if it is ahead.
     neighbours_clock: Option<(Instant, Instant)>,
-    /// Tells this boot of the device from others, if its steady clock goes on from one run to the next.
-    boot: Option<u64>,
     unwritten: Unwritten,
+    /// Those from afar that have not been taken, each with when it came and its age then.
+    aside: Vec<(Signed, Instant, Duration)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,6 +73,12 @@ struct Note {
     /// It is this app's own. The boot in which it was issued, and what the device's steady clock then read.
     #[serde(skip)]
     issued_in: Option<(u64, Instant)>,
+    /// It is this app's own, and waited for a gateway for a time that nothing counted. Only its alerter knows if it stands.
+    #[serde(skip)]
+    is_in_question: bool,
+    /// It is this app's own, and the app has run ever since it was issued. This is not stored.
+    #[serde(skip)]
+    is_of_this_run: bool,
 }
 
 impl Note {
@@ -86,6 +96,12 @@ pub struct KnownAlert {
     pub standing: AlertStanding,
     /// Its own, or the one that it cancels if this app had that.
     pub last_warning: Option<Warning>,
+    /// Where it goes on, if it is cancelled only in a part of its area. `last_warning` then has just that part.
+    pub stands: Nodes,
+    /// It came expired by its date, and nodes have not counted so long. A slow clock's live alert looks the same.
+    pub may_stand: bool,
+    /// Its alerter should be asked whether it stands.
+    pub is_in_question: bool,
     /// It is at least this old.
     pub age: Duration,
     /// Its area has the resident's home, or the node where they last attached.
@@ -117,6 +133,14 @@ impl AlertStanding {
 
 fn last_warning(signed: &Signed, note: &Note) -> Option<Warning> {
     signed.alert().warning.or_else(|| note.ended.as_deref().cloned())
+}
+
+fn may_stand(now: Instant, signed: &Signed, note: &Note) -> bool {
+    let alert = signed.alert();
+    let is_young = |it: Warning| now < note.heard + seconds(it.lifetime_s) && !it.details.is_all_clear();
+    note.hearing.is_untold
+        && !ages::outdates_signer(signed, Duration::ZERO)
+        && alert.warning.is_some_and(is_young)
 }
 
 fn seconds(count: u32) -> Duration {
@@ -169,6 +193,15 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// The notice board is the engine's, and needs only this of the resident's key.
+    pub fn sign_notice(
+        &self,
+        notice: &Notice,
+        signers: &Signers,
+    ) -> Result<harbor_notice::Signed, NoticeError> {
+        harbor_notice::Signed::new(&self.identity.signing, notice, signers)
+    }
+
     pub fn is_alerter(&self) -> bool {
         self.alerts.keys().any(|key| key == self.card().key)
     }
@@ -185,11 +218,12 @@ impl<S: Storage> Client<S> {
         // One that stood beside its line's head is listed while it holds, or while the head doesn't tell of its end.
         let is_head_in_force =
             |it: &KnownAlert| self.head(it.signed.line).is_some_and(|(head, _)| self.warns_me(head));
-        ruled.filter(move |it| {
+        let listed = ruled.filter(move |it| {
             it.number == it.signed.line.begun_s
                 || it.standing != AlertStanding::Cancelled
                 || it.is_here && !self.is_alerter() && is_head_in_force(it)
-        })
+        });
+        listed.map(move |it| self.with_places(now, it))
     }
 
     pub fn mark_alert_read(&mut self, now: Instant, id: BulletinId) {
@@ -200,7 +234,9 @@ impl<S: Storage> Client<S> {
                 .ledger
                 .iter()
                 .any(|(it, note)| it.id == id && self.lost_warning(it, note).is_some());
-        self.edit_alert(id, |note| (note.is_read, note.is_read_as_end) = (true, is_end));
+        self.edit_alert(id, |note| {
+            (note.is_read, note.is_read_as_end, note.is_in_question) = (true, is_end, false)
+        });
     }
 
     pub(super) fn handle_bulletin(&mut self, now: Instant, bulletin: Bulletin) {
@@ -212,7 +248,11 @@ impl<S: Storage> Client<S> {
             }
             Bulletin::LaterClock(unix) => self.alerts.neighbours_clock = unix.map(|unix| (now, unix)),
             // Whoever gave this client its plan deals with these.
-            Bulletin::PlanSerial(_) | Bulletin::Plan { .. } => {}
+            Bulletin::PlanSerial(_)
+            | Bulletin::Plan { .. }
+            | Bulletin::Afar(..)
+            | Bulletin::Notice(_)
+            | Bulletin::NoMoreNotices => {}
         }
     }
 
@@ -356,6 +396,9 @@ impl<S: Storage> Client<S> {
         KnownAlert {
             signed: signed.clone(),
             number: self.number_of(signed),
+            may_stand: standing == AlertStanding::Expired && may_stand(now, signed, note),
+            is_in_question: note.is_in_question && signed.alert().warning.is_some(),
+            stands: Nodes::new(),
             standing,
             last_warning,
             age: now - note.heard,

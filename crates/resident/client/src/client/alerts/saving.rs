@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::Signed;
+use harbor_alert::{Details, Signed};
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 
@@ -52,6 +52,13 @@ impl Alerts {
                     records.get::<(Start, Hearing, bool)>(Table::Alert, row).is_ok_and(|it| it.2);
                 note.issued_in =
                     records.get::<(Start, Hearing, bool, _)>(Table::Alert, row).ok().and_then(|it| it.3);
+                type Middle = (Start, Hearing, bool, Option<(u64, Instant)>);
+                if let Ok((_, is_in_question, details)) =
+                    records.get::<(Middle, bool, Details)>(Table::Alert, row)
+                {
+                    note.is_in_question = is_in_question;
+                    note.ended.iter_mut().for_each(|ended| ended.details = details.clone());
+                }
             }
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
@@ -83,6 +90,8 @@ impl<S: Storage> Client<S> {
                         hearing,
                         note.is_read_as_end,
                         note.issued_in,
+                        note.is_in_question,
+                        note.ended.as_ref().map(|ended| ended.details.clone()).unwrap_or_default(),
                     );
                     self.records.put(Table::Alert, row(id), &record)
                 }

@@ -1,6 +1,6 @@
 //! A dispatcher in another county, where no gateway keeps her calls. Letters keep her copy of a call like the others.
 //!
-//! She writes each change to her home's gateway, which sends her the calls that she should have. That gateway may be what she
+//! She writes each change to her home's gateway or its heir, which sends her the calls that she should have. That gateway may be what she
 //! has fled from, so she also says in the call that she is abroad, and writes to every other dispatcher. Each app that has the
 //! call then writes every change to her. A letter is a [`Row`], and is answered as one between gateways is.
 //! No gateway there can move a call on, so she leaves each word with the nodes, which seek a desk until it is marked.
@@ -8,15 +8,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use harbor_bundle::app::ToNode;
 use harbor_bundle::{Instant, Kind, Mailbox};
-use harbor_calls::letter::{FromHome, News, PlanStep, Seal, ToHome, heading};
+use harbor_calls::letter::{Cover, FromHome, News, PlanStep, Seal, ToHome, heading};
 use harbor_calls::{Call, Digest, Extent, Initials, MOST_LISTED, Name, Row, Source, Word, initials};
 use harbor_region::{Desk, NodeId};
 
 use super::desk::DOUBT_TIME;
 use super::table::{Cause, Kept};
 use super::{Client, Stop, earlier_by};
-use crate::state::Doubted;
+use crate::state::{Doubted, Letter};
 use crate::wire::{Remark, ToDispatcher};
 use crate::{Discard, Error, Mark, Storage};
 
@@ -197,15 +198,57 @@ impl<S: Storage> Client<S> {
     }
 
     fn write_home(&mut self, now: Instant, news: News) {
-        let home = self.own_desk();
-        let Some(seal) = self.seal_with(home) else { return };
         let proof = self.random.draw().tag(b"proof", &[]);
-        let sealed = seal.close(heading(ToHome::FORM, self.card().mailbox().hint), &ToHome { proof, news });
-        let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
-        self.send_until(now, proof, envelope, None);
+        self.send_home(now, &ToHome { proof, news });
     }
 
-    /// For a dispatcher abroad, whose host has no plan to give her. Her home's gateway answers only if it has a later one.
+    fn send_home(&mut self, now: Instant, letter: &ToHome) {
+        let (home, Some(plan)) = (self.own_desk(), self.plan.clone()) else { return };
+        let serial = if let News::PlanAfter(serial) = letter.news { serial } else { plan.serial };
+        let heading = heading(ToHome::FORM, self.card().mailbox().hint);
+        let sealed = letter.close(&self.identity.signing, heading, serial, &plan, home);
+        let envelope = self.dispatch(Mailbox { home, hint: ToHome::HINT }, Kind::Normal, sealed);
+        self.send_until(now, letter.proof, envelope, None);
+    }
+
+    /// Call with each plan. Her home may have a new key or other heirs, and she may now believe marks that she could not.
+    pub(super) fn follow_plan_abroad(&mut self, now: Instant, former: Option<u64>) -> Result<(), Error> {
+        let Some(plan) = self.plan.clone().filter(|_| self.is_dispatcher() && self.has_neighbours()) else {
+            return Ok(());
+        };
+        for (row, Letter { envelope, proof, .. }) in self.letters()? {
+            if let Some((heading, cover)) =
+                Cover::check(&envelope.sealed).filter(|(_, it)| it.serial < plan.serial)
+                && let Some(letter) = cover.reopen(heading, &self.identity.signing, proof)
+            {
+                self.drop_letter(row)?;
+                if !matches!(letter.news, News::PlanAfter(_)) && self.listed(&self.card().key).is_some() {
+                    self.send_home(now, &letter);
+                }
+            }
+        }
+        if former.is_some_and(|former| former != plan.serial) {
+            self.calls.sync.has_unopened = false;
+            if self.calls.sync.doubted_plan.take().is_some() {
+                self.calls.sync.has_listed = false;
+                self.tell_node(ToNode::Reconsider);
+                self.list_calls(now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Since her last plan came, this dispatcher has had a call abroad that she could not open.
+    pub fn has_unopened_call(&self) -> bool {
+        self.calls.sync.has_unopened && self.is_abroad()
+    }
+
+    pub(super) fn note_unopened(&mut self, now: Instant) {
+        self.calls.sync.has_unopened |= self.is_dispatcher() && self.is_abroad();
+        self.doubt_plan(now);
+    }
+
+    /// For a dispatcher abroad, whose host has no plan to give her. Her home, or its heir, answers only if it has a later one.
     pub fn ask_home_for_plan(&mut self, now: Instant, after: u64) {
         if self.is_dispatcher() && self.is_abroad() {
             self.write_home(now, News::PlanAfter(after));
@@ -217,8 +260,8 @@ impl<S: Storage> Client<S> {
         std::mem::take(&mut self.calls.sync.plan_steps)
     }
 
-    /// A call that she can't open may be under a later plan's key.
-    pub(super) fn doubt_plan(&mut self, now: Instant) {
+    /// What she can't open or believe may be under a key of a later plan.
+    fn doubt_plan(&mut self, now: Instant) {
         let is_due =
             self.is_abroad() && self.calls.sync.doubted_plan.is_none_or(|at| now - at >= PLAN_DOUBT_GAP);
         if let Some(serial) = self.plan.as_ref().filter(|_| is_due).map(|plan| plan.serial) {
@@ -228,7 +271,10 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn receive_plan_step(&mut self, whole: &[u8]) -> Result<(), Stop> {
-        let step = self.seal_with(writer_of(whole)?).and_then(|it| it.open(whole));
+        // One that 0.6.0 stored names its gateway only by number.
+        let earlier = || self.seal_with(writer_of(whole).ok()?)?.open(whole);
+        let step =
+            PlanStep::open(&self.identity.signing, whole).filter(|_| self.is_dispatcher()).or_else(earlier);
         self.calls.sync.plan_steps.push(step.ok_or(Discard::Unopened)?);
         Ok(())
     }
@@ -237,19 +283,22 @@ impl<S: Storage> Client<S> {
     pub(super) fn receive_from_home(&mut self, now: Instant, whole: &[u8]) -> Result<(), Stop> {
         let gateway = writer_of(whole)?;
         let letter = self.seal_with(gateway).filter(|_| self.is_dispatcher()).and_then(|it| it.open(whole));
-        let (FromHome { name, mut call, .. }, plan) =
-            letter.zip(self.plan.clone()).ok_or(Discard::Unopened)?;
-        if call
-            .words
-            .iter()
-            .any(|(&name, word)| !word.sealed.is_empty() && self.open_word(name, word).is_none())
-        {
-            self.doubt_plan(now);
+        let Some((FromHome { name, mut call, .. }, plan)) = letter.zip(self.plan.clone()) else {
+            self.note_unopened(now);
+            return Err(Discard::Unopened.into());
+        };
+        let is_shut =
+            |(&name, word): (_, &Word)| !word.sealed.is_empty() && self.open_word(name, word).is_none();
+        if call.words.iter().any(is_shut) {
+            self.note_unopened(now);
         }
         // Her plan may be behind, and lack whoever has taken or closed a word. It must not come as new for that.
         // But if another word needs a person, she must have the whole call.
         let is_all_settled = call.words.values().all(|word| word.marks().mark() != Mark::New);
         for (word, credible) in Call::default().screen(call.clone(), &plan, Source::OwnGateway).words {
+            if credible.marks() != call.words[&word].marks() {
+                self.doubt_plan(now);
+            }
             if is_all_settled && credible.marks().mark() == Mark::New && self.kept_word(word)?.is_none() {
                 call.words.remove(&word);
             }
@@ -262,7 +311,7 @@ impl<S: Storage> Client<S> {
             if let Some(opened) = self.open_word(name, word)
                 && self.kept_word(name)?.is_none()
             {
-                let sent = earlier_by(now, self.age_of_word(now, name, word, &opened, Cause::Letter));
+                let sent = earlier_by(now, self.age_of_word(now, name, &call, &opened, Cause::Letter));
                 let (answer, until) = (Kind::UrgentReceipt, now + DOUBT_TIME);
                 self.calls.sync.doubted.insert(name, Doubted { sent, answer, until, is_from_afar: true });
             }

@@ -9,7 +9,7 @@ use super::overdue::expiry_of;
 use super::{Client, earlier_by};
 use crate::clock::Readings;
 use crate::state::{OwnCall, Pursuit, SealedCall, Table, Timing};
-use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, Lateness, MessageId, Storage};
+use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, Lateness, MessageId, Press, Storage};
 
 /// Longer than nearly every answer takes in a storm.
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
@@ -30,26 +30,12 @@ pub(super) fn deadline(call: &OwnCall, now: &Readings) -> Option<Instant> {
 impl<S: Storage> Client<S> {
     /// Makes one call, with or without a node. Events tell what becomes of it.
     pub fn call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
-        self.make_call(now, draft, Duration::ZERO, false)
+        self.press(now, draft, Press::default())
     }
 
-    /// The same, for words that were written this long ago under another identity.
-    pub fn aged_call(&mut self, now: Instant, draft: CallDraft, age: Duration) -> Result<(), Error> {
-        self.make_call(now, draft, age, false)
-    }
-
-    /// For 96 more bytes, this one proves to the desks whose card it is from.
-    pub fn signed_call(&mut self, now: Instant, draft: CallDraft) -> Result<(), Error> {
-        self.make_call(now, draft, Duration::ZERO, true)
-    }
-
-    fn make_call(
-        &mut self,
-        now: Instant,
-        mut draft: CallDraft,
-        age: Duration,
-        is_signed: bool,
-    ) -> Result<(), Error> {
+    /// The same, with whatever else there is to say of it.
+    pub fn press(&mut self, now: Instant, mut draft: CallDraft, press: Press) -> Result<(), Error> {
+        let Press { need, age, is_signed } = press;
         if !self.can_call() {
             return Err(Error::NoDesk);
         }
@@ -82,16 +68,23 @@ impl<S: Storage> Client<S> {
             },
             timing: Timing::default(),
             is_signed,
+            need,
         };
         self.add_call(call);
-        self.tell(CallEvent::Queued { draft, age });
+        self.tell(CallEvent::Queued { draft, need, age });
         self.ask_desk_for_calls();
         Ok(())
     }
 
-    /// Has this call tell its desk that another may have it, unless it has been sealed already.
+    /// Has this call tell its desk that another may have it. One that has set out is sealed anew, and keeps its id.
     pub fn note_call_is_shared(&mut self, id: MessageId) {
-        self.calls.own.values_mut().for_each(|call| call.pursuit.is_shared |= call.draft.id == id);
+        for call in self.calls.own.values_mut().filter(|it| it.draft.id == id && !it.pursuit.is_shared) {
+            call.pursuit.is_shared = true;
+            call.pursuit.must_say_shared = call.pursuit.nonce.is_some() && call.on_its_way().is_some();
+        }
+        if self.calls.own.values().any(|call| call.pursuit.must_say_shared) {
+            self.ask_desk_for_calls();
+        }
     }
 
     /// How long ago one of this app's calls was written, though the clock have been set since.
@@ -237,6 +230,7 @@ impl<S: Storage> Client<S> {
             again,
             seen_at: None,
             train: None,
+            reader: None,
         }));
     }
 

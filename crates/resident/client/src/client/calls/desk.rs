@@ -70,7 +70,7 @@ impl<S: Storage> Client<S> {
         if !delivery.envelope.is_within_limits() {
             return Err(Discard::Malformed.into());
         }
-        let opened = self.open_call(&call.sealed)?;
+        let opened = self.open_call(&call.sealed).inspect_err(|_| self.note_unopened(now))?;
         super::await_model(opened.text.words.packed())?;
         let (word, sent) = (name_of(opened.id), earlier_by(now, delivery.age));
         let (name, shown) = (self.call_for(word, opened.text.follows)?, self.shown_word(word)?);
@@ -80,6 +80,9 @@ impl<S: Storage> Client<S> {
         let is_dated = matches!(opened.text.written, Written::Whole(_));
         let age = (shown.is_none() && !is_dated).then_some(delivery.age);
         let mut part = self.part_with(now, opened.id, call.sealed.clone(), age);
+        let other_date = age.and_then(|age| self.other_date(now, opened.id, age));
+        let remarks = other_date.into_iter().chain(opened.text.is_shared.then_some(Remark::Late));
+        part.replies.extend(remarks.filter_map(|remark| self.seal_remark(&remark)));
         let tried = self.desks().iter().enumerate().filter(|&(place, _)| call.has_tried(place));
         tried.for_each(|(_, desk)| part.note_tried(desk.home));
         let kind = if delivery.urgent { Kind::UrgentReceipt } else { Kind::Receipt };
@@ -120,9 +123,7 @@ impl<S: Storage> Client<S> {
         let has_been_elsewhere = part.stops.keys().any(|stop| stop.desk != here);
         // A node sends on a call that has waited long anywhere, or at all for a dispatcher who was away.
         let is_late = age + AGE_ERROR >= Call::UNANSWERED.min(self.link.attached_for(now));
-        if opened.text.is_shared
-            || is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here)
-        {
+        if is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here) {
             part.replies.extend(self.seal_remark(&Remark::Late));
         }
         // No gateway has noted where a copy went under an earlier release, or knows where a restored caller's call is.

@@ -17,7 +17,13 @@ const NOW: Instant = Instant::ZERO;
 const HOME: NodeId = NodeId(0);
 
 fn delivery(envelope: Envelope) -> Delivery {
-    Delivery { number: 0, envelope, age: Duration::ZERO, urgent: true }
+    Delivery {
+        number: 0,
+        envelope,
+        age: Duration::ZERO,
+        counting: harbor_bundle::Counting::Broken,
+        urgent: true,
+    }
 }
 
 type App = Client<MemoryStorage>;
@@ -64,6 +70,9 @@ fn a_caller_who_gets_it_back_under_both_ids_has_it_once() -> Result<(), Error> {
         desk.retell(
             NOW,
             ShownCall {
+                need: None,
+                has_waited: false,
+                may_be_older: false,
                 sender: None,
                 call: ids[1],
                 follows: None,

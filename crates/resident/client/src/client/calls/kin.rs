@@ -50,7 +50,7 @@ impl<S: Storage> Client<S> {
         let [ours, theirs] = calls.map(|call| {
             Vec::from_iter(call.words.iter().filter_map(|(&name, word)| {
                 let opened = self.open_word(name, word)?;
-                Some((self.age_of_word(now, name, word, &opened, Cause::Gateway), opened))
+                Some((self.age_of_word(now, name, call, &opened, Cause::Gateway), opened))
             }))
         });
         let have_overlapped = {

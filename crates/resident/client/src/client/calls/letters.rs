@@ -77,6 +77,7 @@ impl<S: Storage> Client<S> {
             again: is_saved,
             seen_at,
             train: None,
+            reader: None,
         }));
     }
 

@@ -43,12 +43,14 @@ impl<S: Storage> Client<S> {
         let (call, mut shown) = self.word_at_desk(word)?;
         self.attend(now);
         let unix_s = self.date_mark(now, &shown)?;
+        let before = shown.told.marks.clone();
         change(&mut shown.told.marks, self.initials(), unix_s);
         let mut part = self.signed(name_of(word), shown.told.marks.clone());
         let name = self.own_name().filter(|_| shown.told.marks.mark() == Mark::Closed);
         let mut whole = self.kept(call)?.call;
+        let remarks = name.into_iter().chain(self.replaced_marks(&whole, word, [&before, &shown.told.marks]));
         part.replies
-            .extend(name.and_then(|it| self.seal_remark(&it)).filter(|it| whole.add_remark(it.clone())));
+            .extend(remarks.filter_map(|it| self.seal_remark(&it)).filter(|it| whole.add_remark(it.clone())));
         self.join(now, call, &part, Cause::Deed)?;
         self.send_marks_to_caller(now, &shown);
         Ok(())

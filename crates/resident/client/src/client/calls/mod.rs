@@ -2,17 +2,19 @@
 //!
 //! A resident's side is in `caller`, `sealing`, `progress`, `replies` and `overdue`, and what goes ahead of a call in `enrolment`.
 //! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
-//! same as her gateway's in `syncing` and `kin`, and `showing`, `names` and `thread` turn it into events. She works a call in `marking` and `replying`, and
+//! same as her gateway's in `syncing` and `kin`, and `showing`, `names` and `thread` turn it into events. She works a call in `marking`, `deeds` and `replying`, and
 //! `letters` carry that to the caller. `recalling` gives a restored caller her calls back, and `abroad` is for a dispatcher in another county.
 
 mod abroad;
 mod caller;
+mod deeds;
 mod desk;
 #[cfg(test)]
 mod earlier_desk;
 mod earlier_replies;
 mod enrolment;
 mod kin;
+mod leavers;
 mod letters;
 mod marking;
 mod names;
@@ -92,8 +94,9 @@ impl<S: Storage> Client<S> {
             self.tell_node(ToNode::Reconsider);
         }
         self.set_alerters(now, Arc::clone(&plan));
+        self.note_leavers(now, &plan)?;
         let former_key = self.call_key();
-        self.plan = Some(plan);
+        let former = self.plan.replace(plan).map(|plan| plan.serial);
         self.keep_former_secrets(now, former_key)?;
         self.review_enrolment(now)?;
         self.review_pursuits(now);
@@ -101,6 +104,7 @@ impl<S: Storage> Client<S> {
         self.welcome_dispatchers(now)?;
         self.upgrade_desk(now)?;
         self.refuse_replies_if_unlisted()?;
+        self.follow_plan_abroad(now, former)?;
         self.review_table(now)
     }
 
@@ -152,11 +156,7 @@ impl<S: Storage> Client<S> {
         delivery: &Delivery,
     ) -> Option<Result<(), Stop>> {
         if let Some(call) = Call::of(&delivery.envelope) {
-            let outcome = self.receive_call(now, delivery, &call);
-            if matches!(outcome, Err(Stop::Discard(Discard::Unopened))) {
-                self.doubt_plan(now);
-            }
-            return Some(outcome);
+            return Some(self.receive_call(now, delivery, &call));
         }
         if delivery.envelope.sealed.starts_with(&PlanStep::FORM) {
             return Some(self.receive_plan_step(&delivery.envelope.sealed));

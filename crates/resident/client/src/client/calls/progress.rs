@@ -169,6 +169,7 @@ impl<S: Storage> Client<S> {
             again: true,
             seen_at: None,
             train: None,
+            reader: None,
         }));
     }
 
@@ -255,19 +256,22 @@ impl<S: Storage> Client<S> {
         let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
         let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
         let date = |mut bytes: &[u8]| Written::take(&mut bytes).unwrap_or(Written::Unknown);
+        let leaver = self.leaver(now, hint)?;
+        let is_by_former = leaver.is_some();
         let said = match &word {
             ToCaller::SaidBefore { reply: Reply { by, nonce, unix_s, words, .. }, after, .. } => {
                 let (desk, written) = (self.dispatcher(*by), Written::Whole((*unix_s).into()));
-                Some(Said { desk, nonce: *nonce, after, written, words })
+                Some(Said { desk, is_by_former: false, nonce: *nonce, after, written, words })
             }
             ToCaller::Said { nonce, after, written, words, .. } => {
-                Some(Said { desk, nonce: *nonce, after, written: date(written), words })
+                Some(Said { desk, is_by_former, nonce: *nonce, after, written: date(written), words })
             }
             ToCaller::Reply { nonce, written, words, .. } => {
                 let was_shown =
                     self.calls.own.values().any(|it| it.replies.contains(&Print::of(arrived.tag)));
                 (!was_shown).then_some(Said {
                     desk,
+                    is_by_former,
                     nonce: nonce.to_be_bytes(),
                     after: &[],
                     written: date(written),
@@ -276,6 +280,17 @@ impl<S: Storage> Client<S> {
             }
             _ => None,
         };
+        // It gets no acknowledgement, so no desk says that it was delivered.
+        match (leaver, &said, &word) {
+            (None, ..) | (_, _, ToCaller::Unsaid { .. }) => {}
+            (Some(leaver), Some(said), _)
+                if leaver.wrote_since(arrived, said.written, self.true_time(now)) =>
+            {
+                return Ok(self.vacate_reply(said.nonce)?);
+            }
+            (Some(leaver), None, _) if leaver.may_have_sent_since(arrived) => return Ok(()),
+            _ => {}
+        }
         said.iter().try_for_each(|said| super::await_model(said.words))?;
         if self.has_forgotten(id)? {
             match word {

@@ -202,6 +202,7 @@ impl<S: Storage> Client<S> {
         };
         self.add_call(OwnCall {
             is_signed: text.signature.is_some(),
+            need: text.need,
             draft: draft.clone(),
             pressed: at,
             written: None,
@@ -215,7 +216,7 @@ impl<S: Storage> Client<S> {
             pursuit: Pursuit::default(),
             timing: Timing::default(),
         });
-        self.tell(CallEvent::Recalled { draft, is_named, age });
+        self.tell(CallEvent::Recalled { draft, need: text.need, is_named, age });
         Ok(())
     }
 }

@@ -93,8 +93,9 @@ impl<S: Storage> Client<S> {
                     names.push(CallEvent::Named { caller, word: Some(word), name });
                     kept.read.insert(print);
                 }
+                Remark::Did(deed) => _ = self.tell_deed(&deed, twins)?.then(|| kept.read.insert(print)),
                 Remark::Dispatcher { .. } => {}
-                Remark::Late | Remark::Crossed { .. } => _ = kept.read.insert(print),
+                Remark::Late | Remark::MayDate { .. } | Remark::Crossed { .. } => _ = kept.read.insert(print),
                 Remark::Said(_)
                 | Remark::Retold { .. }
                 | Remark::Unsaid(_)

@@ -15,6 +15,7 @@ const MOST_HEARD: usize = 4096;
 /// A reply as its caller has opened it.
 pub(super) struct Said<'a> {
     pub desk: Option<ResidentKey>,
+    pub is_by_former: bool,
     pub nonce: [u8; 4],
     pub after: &'a [[u8; 4]],
     pub written: Written,
@@ -65,7 +66,15 @@ impl<S: Storage> Client<S> {
             let age = by_date.unwrap_or_else(|| said.written.age(self.true_time(now), age));
             let words = wire::words_of(said.words.clone());
             let answers = self.calls.own.values().find(|it| it.is_known_as(word)).map(|it| it.draft.id);
-            self.tell(CallEvent::Reply { pos, answers, after, desk: said.desk, words, age });
+            self.tell(CallEvent::Reply {
+                pos,
+                answers,
+                after,
+                desk: said.desk,
+                is_by_former: said.is_by_former,
+                words,
+                age,
+            });
         }
         order.into_iter().for_each(|order| self.tell(order));
         self.put_heard(heard);

@@ -58,6 +58,8 @@ impl<S: Storage> Client<S> {
             form: RETOLD_FORM,
             nonce: RETOLD_NONCE,
             is_walk_up,
+            need: None,
+            has_waited: false,
             written: self.true_time(now).map_or(Written::Unknown, |unix| Written::whole(earlier(unix))),
             gateway: Some(gateway),
             name: Some(super::enrolment::cut_short(&name.unwrap_or_default()).to_owned()),

@@ -18,6 +18,8 @@ use crate::{Body, CallEvent, CallId, CallState, Draft, Error, Purpose, Storage};
 /// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
 pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
 const TICKS_A_SECOND: u32 = NONCES.end / NONCES.start - 1;
+/// A caller can get from one gateway to another in this time.
+const WALKING_TIME: Duration = Duration::from_secs(120);
 /// More new keys than a call lives to see.
 const MOST_EARLIER: usize = 8;
 
@@ -31,17 +33,18 @@ struct Opening {
 }
 
 impl Opening {
-    /// With a signature and the longest words, the name may have to be cut short. After that the signature goes.
+    /// With the longest words, the name may have to be cut short. After that any signature goes.
     fn seal(&self, mut text: CallText) -> Bytes {
         loop {
             let plain = [&self.address[..], &text.encode()].concat();
             let sealed = Key::derive(&self.secret, CALL).seal_loose(&self.header, text.form, &plain);
-            if sealed.len() <= Call::LARGEST_SEALED_BYTES || text.signature.is_none() {
+            if sealed.len() <= Call::LARGEST_SEALED_BYTES {
                 return sealed;
             }
             match text.name.as_mut().filter(|name| name.chars().count() > 1) {
                 Some(name) => _ = name.pop(),
-                None => text.signature = None,
+                None if text.signature.take().is_none() => return sealed,
+                None => {}
             }
         }
     }
@@ -67,7 +70,8 @@ impl<S: Storage> Client<S> {
     pub(super) fn wants_sealing(&self, call: &OwnCall) -> bool {
         // One of an earlier release would get another id, which its desk would show again.
         let outward = if call.pursuit.nonce.is_some() { call.unanswered() } else { call.on_its_way() };
-        call.sealed.is_none() || outward.zip(self.call_key()).is_some_and(|(it, key)| it.call_key != key)
+        let is_outdated = |(it, key): (&SealedCall, _)| it.call_key != key || call.pursuit.must_say_shared;
+        call.sealed.is_none() || outward.zip(self.call_key()).is_some_and(is_outdated)
     }
 
     pub(super) fn seal_calls(&mut self, now: Instant, nearest: Mailbox) -> Result<(), Error> {
@@ -91,6 +95,7 @@ impl<S: Storage> Client<S> {
                 if may_have_forgotten && text.follows.is_none() {
                     text.form = CallText::RESTORED;
                 }
+                call.pursuit.must_say_shared = false;
                 call.timing.is_dated = matches!(text.written, Written::Whole(_));
                 if call.is_signed {
                     let statement = text.statement(client.card().mailbox());
@@ -174,6 +179,8 @@ impl<S: Storage> Client<S> {
             nonce,
             is_shared: call.pursuit.is_shared,
             is_walk_up: self.identity.is_walk_up,
+            need: call.need,
+            has_waited: call.age(now, self.wall(now)) >= WALKING_TIME,
             written: self.date_call(now, call),
             gateway,
             name: Some(draft.name.clone()).filter(|name| implied_name != Some(name)),

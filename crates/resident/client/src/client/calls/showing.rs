@@ -12,7 +12,7 @@ use super::table::{Cause, Kept, Shown, Told, name_of};
 use super::{Client, earlier_by};
 use crate::clock::TOLERANCE;
 use crate::wire::{Remark, ToCaller};
-use crate::{CallEvent, Error, Mark, ShownCall, Storage};
+use crate::{CallEvent, CallId, Error, Mark, ShownCall, Storage};
 
 /// Later words may overtake the first. If it has not come by then, another desk must have it.
 const OVERTAKING_TIME: Duration = Duration::from_secs(30);
@@ -37,7 +37,7 @@ impl<S: Storage> Client<S> {
                 && twins.iter().all(|twins| name_of(twins.by_tag) != name)
                 && let Some(opened) = self.open_word(name, word)
             {
-                unshown.push((self.age_of_word(now, name, word, &opened, cause), name, opened));
+                unshown.push((self.age_of_word(now, name, &kept.call, &opened, cause), name, opened));
             }
         }
         // Words from a clock that is faster than ours have no age yet.
@@ -70,13 +70,7 @@ impl<S: Storage> Client<S> {
         for (place, (name, mut word)) in shown.into_iter().enumerate() {
             let (before, takers, is_new) = (word.told.clone(), word.takers.clone(), place >= known);
             self.tell_changes(&kept.call, name, &mut word, cause != Cause::Deed);
-            let claim =
-                kept.call.claims().find(|&(claimed, _)| claimed == name && word.told.marks.is_empty());
-            if let Some(by) = claim.and_then(|(_, by)| self.dispatcher(by))
-                && kept.read.insert(name)
-            {
-                self.tell(CallEvent::Claimed { call: word.id, by });
-            }
+            self.tell_claims(kept, name, &word);
             // Her own call has reached no desk by reaching her.
             if !self.is_own_call(word.id) || word.told.mark != Mark::New {
                 kept.call.shown_at.insert(self.own_desk());
@@ -144,7 +138,10 @@ impl<S: Storage> Client<S> {
             position: text.position.and_then(|fix| fix.spot(self.origin(), self.node(gateway))),
             gateway,
             words: text.words.clone(),
+            need: text.need,
+            has_waited: text.has_waited,
             age,
+            may_be_older: !matches!(cause, Cause::Delivery(..)) && self.may_be_older(now, call, opened, age),
             is_walk_up: text.is_walk_up,
             may_be_elsewhere,
         })));
@@ -193,10 +190,29 @@ impl<S: Storage> Client<S> {
                 Mark::New | Mark::Taken => takers.clone(),
             };
             self.tell(CallEvent::Marked { call, mark, by, unix_s: marks.unix_s() });
+            self.tell_marks(call, &marks);
             if is_by_others && mark == Mark::New && told.mark != Mark::New {
                 self.tell(CallEvent::PutBack { call });
             }
             (told.mark, told.marks, word.takers) = (mark, marks, takers);
+        }
+    }
+
+    /// A claim is told once, while its word needs a person and no mark of its dispatcher's is known.
+    fn tell_claims(&mut self, Kept { call, read, .. }: &mut Kept, name: Name, word: &Shown) {
+        for (_, by, mark) in call.claims().filter(|&(claimed, ..)| claimed == name) {
+            let (marks, mut print) = (&word.told.marks, name);
+            let claimant = match mark {
+                Mark::Closed if word.told.mark == Mark::New && marks.only(by).is_empty() => {
+                    print.reverse();
+                    Some(self.any_dispatcher(by))
+                }
+                Mark::Taken if marks.is_empty() => self.dispatcher(by),
+                _ => None,
+            };
+            if let Some(by) = claimant.filter(|_| read.insert(print)) {
+                self.tell(CallEvent::Claimed { call: word.id, mark, by });
+            }
         }
     }
 
@@ -234,11 +250,54 @@ impl<S: Storage> Client<S> {
         self.reckoned_s(now).saturating_sub(age.as_secs().try_into().unwrap_or(u32::MAX))
     }
 
+    fn gateways_uptime_s(&self, now: Instant) -> Option<(u64, i64)> {
+        let (run, uptime) = self.clock.as_ref().filter(|_| self.link.is_attached())?.gateways_uptime(now)?;
+        Some((run, (uptime - Instant::ZERO).as_secs().cast_signed()))
+    }
+
+    /// The ages that a word with no date of its own can have, by what desks have reckoned. The least is the likeliest.
+    fn reckoned_ages(&self, now: Instant, call: &Call, name: Name) -> Vec<Duration> {
+        let Some(first) = call.words.get(&name).and_then(|word| word.unix_s) else { return Vec::new() };
+        let (mut dates, uptime) = (vec![first], self.gateways_uptime_s(now));
+        for remark in call.replies.iter().filter_map(|sealed| self.open_remark(sealed)) {
+            let Remark::MayDate { word, unix_s, counted } = remark else { continue };
+            match counted.zip(uptime) {
+                _ if name_of(word) != name => {}
+                Some(((run, then_s), (this_run, now_s))) if run == this_run => {
+                    return vec![Duration::from_secs(now_s.saturating_sub(then_s).try_into().unwrap_or(0))];
+                }
+                _ => dates.push(unix_s),
+            }
+        }
+        let clocks = [self.reckoned(now), self.wall(now)];
+        Vec::from_iter(dates.into_iter().filter_map(|unix_s| {
+            let at = Instant::ZERO + Duration::from_secs(unix_s.into());
+            Some(clocks.into_iter().find(|&unix| at <= unix + TOLERANCE)? - at)
+        }))
+    }
+
+    /// A gateway that was slow and has been put right looks just like one that was off while the first desk was fast.
+    fn may_be_older(&self, now: Instant, call: &Call, opened: &Opened, age: Duration) -> bool {
+        let ages = self.reckoned_ages(now, call, name_of(opened.id));
+        let is_older = |&other: &Duration| opened.text.age(Some(self.reckoned(now)), other) > age + TOLERANCE;
+        ages.len() > 1 && ages.iter().any(is_older)
+    }
+
+    /// This device's own date for a word of this age, if it is later than its gateway's and no third clock says which is right.
+    pub(super) fn other_date(&self, now: Instant, word: CallId, age: Duration) -> Option<Remark> {
+        let own = Some(self.wall(now)).filter(|&own| own > self.reckoned(now) + TOLERANCE)?;
+        let unix_s = (earlier_by(own, age) - Instant::ZERO).as_secs().try_into().ok()?;
+        let is_unjudged = self.true_time(now).is_none() && self.neighbours_time(now).is_none();
+        let counted = self.gateways_uptime_s(now);
+        let counted = counted.map(|(run, now_s)| (run, now_s.saturating_sub_unsigned(age.as_secs())));
+        is_unjudged.then_some(Remark::MayDate { word, unix_s, counted })
+    }
+
     pub(super) fn age_of_word(
         &self,
         now: Instant,
         name: Name,
-        word: &Word,
+        call: &Call,
         opened: &Opened,
         cause: Cause,
     ) -> Duration {
@@ -248,9 +307,7 @@ impl<S: Storage> Client<S> {
             }
             _ => {
                 let clocks = [self.reckoned(now), self.wall(now)];
-                let dated = word.unix_s.map(|unix_s| Instant::ZERO + Duration::from_secs(unix_s.into()));
-                let counted =
-                    dated.and_then(|at| Some(clocks.into_iter().find(|&unix| at <= unix + TOLERANCE)? - at));
+                let counted = self.reckoned_ages(now, call, name).into_iter().min();
                 (Duration::from_secs(counted.unwrap_or_default().as_secs()), clocks.map(Some))
             }
         };

@@ -47,6 +47,10 @@ fn fate_of(outcome: Option<Outcome>) -> Fate {
     }
 }
 
+fn is_confirmed(outcome: Option<Outcome>) -> bool {
+    outcome == Some(Outcome::Confirmed)
+}
+
 impl Entry {
     pub fn has_line(&self, kept: &Kept) -> bool {
         self.prints.iter().any(|print| kept.read.contains(print))
@@ -96,6 +100,8 @@ impl<S: Storage> Client<S> {
                 Remark::Confirmed(nonce) => fates.push((nonce, Outcome::Confirmed, print)),
                 Remark::Holds { .. }
                 | Remark::Late
+                | Remark::Did(_)
+                | Remark::MayDate { .. }
                 | Remark::Crossed { .. }
                 | Remark::Caller { .. }
                 | Remark::Dispatcher { .. } => {}
@@ -136,6 +142,7 @@ impl<S: Storage> Client<S> {
             let pos = pos_of(reply.nonce);
             let is_told = prints.iter().all(|it| kept.read.contains(it))
                 && fate == fate_of(told)
+                && is_confirmed(entry.outcome()) == is_confirmed(told)
                 && !again.contains(&pos);
             let read = |kept: &mut Kept| {
                 outcomes.iter().for_each(|(_, print)| _ = kept.read.remove(print));
@@ -159,6 +166,7 @@ impl<S: Storage> Client<S> {
                 words: wire::words_of(reply.words.clone()),
                 age,
                 fate,
+                is_confirmed: entry.outcome().map(|outcome| outcome == Outcome::Confirmed),
                 is_new: !entry.has_line(kept),
             })));
             read(kept);

@@ -7,9 +7,11 @@
 //! | `word` | What apps say about it |
 //! | `replica` | When they say it, so that all come to agree |
 //! | `early` | Changes that came before they could be taken |
+//! | `claims` | Those who say that they are members, on nobody else's word |
 //! | `acts` | What the resident does |
 
 mod acts;
+mod claims;
 mod early;
 mod list;
 mod replica;
@@ -83,7 +85,7 @@ impl<S: Storage> Client<S> {
 
     /// A list names each home as any county can read it.
     fn localized(&self, mut group: Group) -> Group {
-        for member in group.members.iter_mut().chain(&mut group.former) {
+        for member in group.members.iter_mut().chain(&mut group.former).chain(&mut group.claimants) {
             member.card.home = self.local_name(member.card.home);
         }
         group
@@ -142,7 +144,18 @@ impl<S: Storage> Client<S> {
                     self.note_in_groups(|replica| replica.note_failure(now, id))
                 }
                 Event::Delivered { id } if id >= MessageId::FIRST_OF_GROUPS => {
-                    self.note_in_groups(|replica| replica.note_delivery(id))
+                    self.note_in_groups(|replica| replica.note_delivery(id));
+                    for group in self.groups.those(|replica| replica.silent_reader_of(id).is_some()) {
+                        self.with_group(group, |client, replica| {
+                            if replica.note_confirmation(id) {
+                                news.push((
+                                    index + 1,
+                                    client.changed(replica.view(group, &me), None, Vec::new()),
+                                ));
+                            }
+                            Ok(())
+                        })?;
+                    }
                 }
                 Event::Outlook { to_home: home, outlook: Outlook::Fast } => {
                     let names = [home, self.full_name(home)];

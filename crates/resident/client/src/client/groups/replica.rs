@@ -11,9 +11,11 @@ use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::claims::Claims;
 use super::early::Early;
 use super::list::{Digest, Entry, List, MOST_ENTRIES, Piece, Summary, is_in, start_of};
 use super::word::{Said, Word};
+use crate::state::if_stored;
 use crate::{Group, GroupChange, GroupId, MOST_MEMBERS, MessageId};
 
 /// Over IP, changes that have crossed or overtaken each other have all come by then.
@@ -47,6 +49,8 @@ pub struct Replica {
     pub is_doubtful: bool,
     /// Who added us, unless they made the group with us. If they go, the others may never have taken their word.
     sponsor: Option<ResidentKey>,
+    #[serde(deserialize_with = "if_stored")]
+    claims: Claims,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -114,6 +118,7 @@ impl Replica {
             members,
             former: those(false),
             unaware,
+            claimants: if is_joined { self.claims.claimants(&self.list) } else { Vec::new() },
         }
     }
 
@@ -151,6 +156,11 @@ impl Replica {
         if let (Word::Change(piece), true) = (&word, !was_in && self.list.has(&from)) {
             self.tell_newcomers_of_absence(me, piece);
         }
+        match &word {
+            Word::List(piece) if was_in && !self.list.has(&from) => self.hear_claim([me, from], piece),
+            Word::Absent(_) => self.claims.withdraw(&from),
+            _ => {}
+        }
 
         let (ours, list) = (self.list.digest(), &self.list);
         let peer = self.peers.entry(from).or_default();
@@ -179,6 +189,10 @@ impl Replica {
                 heard.replies.extend(list.beyond(summary, &[]).into_iter().map(Word::Answer));
                 if !is_reply && list.lacks_any_of(summary) {
                     peer.owed.pull = Some((digest, true));
+                }
+                // They owe nothing once they have our answer, so a list from a backup has to ask if they agree.
+                if self.is_doubtful {
+                    (peer.told, peer.owed.news) = (None, true);
                 }
             }
             // Whoever has just left needs no word of that.
@@ -220,6 +234,27 @@ impl Replica {
         }
         self.review_denials(now, me);
         heard
+    }
+
+    fn hear_claim(&mut self, [me, from]: [ResidentKey; 2], theirs: &Piece) {
+        if self.claims.hear(&self.list, [me, from], theirs) {
+            for key in self.list.members().filter(|key| *key != me) {
+                self.peers.entry(key).or_default().owed.reply = true;
+            }
+        }
+    }
+
+    /// The member who got this word, if a claim waits for them to confirm it.
+    pub fn silent_reader_of(&self, id: MessageId) -> Option<ResidentKey> {
+        let reader = self.peers.iter().find(|(_, peer)| peer.last == Some(id) && !peer.owed.reply);
+        reader.map(|(&key, _)| key).filter(|key| self.claims.awaits(key))
+    }
+
+    /// True if that has ended some claim.
+    pub fn note_confirmation(&mut self, id: MessageId) -> bool {
+        let before = self.claims.claimants(&self.list);
+        self.silent_reader_of(id).inspect(|key| self.claims.note_confirmation(key));
+        self.claims.claimants(&self.list) != before
     }
 
     fn knows(&self, key: &ResidentKey) -> bool {

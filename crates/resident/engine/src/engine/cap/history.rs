@@ -98,7 +98,10 @@ impl Record {
             is_cancellation: self.is_cancellation,
             places: self.places,
             shapes: self.shapes,
-            zones: self.zones.as_ref().map(|it| harbor_alert::Zones::new(&it.codes, &it.names)),
+            zones: self
+                .zones
+                .as_ref()
+                .map(|it| harbor_alert::Zones::new(&it.codes, &it.names).with_wording(&it.names)),
             nodes: self.nodes.clone(),
             spared: edge.chain(self.wordless.iter().copied()).collect(),
             worded_until_s: self.worded_until_s,

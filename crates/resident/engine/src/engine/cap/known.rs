@@ -5,7 +5,7 @@ use harbor_client::{AlertStanding, Client, KnownAlert};
 
 use super::history::{Record, short};
 use super::steps::Standing;
-use crate::api::{Alert, AlertState, Problem};
+use crate::api::{Alert, Problem};
 use crate::engine::{Engine, Region};
 
 impl Engine {
@@ -145,8 +145,7 @@ impl Engine {
         let (_, region) = self.viewer()?;
         let standing = |KnownAlert { signed, .. }| {
             let alert = alerts.iter().find(|alert| alert.id == hex::encode(signed.id.0))?;
-            let is_in_force = matches!(alert.state, AlertState::Current | AlertState::Unsure);
-            is_in_force.then(|| Standing::new(region, alert.clone(), signed))
+            alert.state.is_in_force().then(|| Standing::new(region, alert.clone(), signed))
         };
         let mut all = Vec::from_iter(self.revisable().filter_map(standing));
         all.sort_by_key(|it| it.alert.thread);

@@ -1,13 +1,15 @@
 //! Issuing, updating and cancelling alerts as CAP files say.
 //!
 //! `opening` reads a file and places it, by the clock that `times` chooses. `study` then works out what it would do:
-//! `parts` gives each area its own words, `history` and `known` have the rest of its incident, `by_hand` has what
+//! `parts` gives each area its own words and `details`, `history` and `known` have the rest of its incident, `by_hand` has what
 //! alerters did with no file, and `steps` turns all that into alerts to sign. `latecomers` applies a file to alerts that
 //! come after it.
 
 mod by_hand;
 mod cover;
+mod details;
 mod history;
+mod hollow;
 mod known;
 mod latecomers;
 mod memos;
@@ -19,7 +21,7 @@ mod steps;
 mod study;
 mod times;
 
-use harbor_alert::{Extras, Sequel, Source, Warning};
+use harbor_alert::{Extras, Source, Warning};
 use harbor_client::Term;
 
 use self::parts::Part;
@@ -36,7 +38,7 @@ impl Engine {
         everywhere: bool,
         told_s: Option<u32>,
     ) -> Result<CapOrder, Problem> {
-        let (Reading { record, issued, steps, times, unsure_s, cautions, .. }, (_, region)) =
+        let (Reading { record, issued, steps, times, unsure_s, cautions, leaves, .. }, (_, region)) =
             (self.study_cap(file, everywhere, told_s)?, self.viewer()?);
         let draft =
             |issue: &Issue| AlertDraft { lifetime_s: issue.part.left_s(times.now_s), ..issue.draft(region) };
@@ -51,6 +53,7 @@ impl Engine {
             further_drafts,
             cancels,
             lifts,
+            leaves: leaves.unwrap_or_default(),
             unsure_s,
             cautions,
         })
@@ -62,10 +65,13 @@ impl Engine {
         everywhere: bool,
         told_s: Option<u32>,
     ) -> Result<Vec<Alert>, Problem> {
-        let Reading { mut record, issued, steps, times, unsure_s, source, .. } =
+        let Reading { mut record, issued, steps, times, unsure_s, source, leaves, .. } =
             self.study_cap(file, everywhere, told_s)?;
         if let Some(issued) = issued {
             return Ok(vec![issued]);
+        }
+        if let Some(alerts) = leaves {
+            return self.keep_hollow_update(record.name, record.references).map(|()| alerts);
         }
         if unsure_s.is_some() {
             return Err(Problem::invalid(
@@ -97,7 +103,8 @@ impl Engine {
                 steps.sequels(&ended.nodes, &signed, times),
                 sources::of_cancellation(ended.source(), source),
             );
-            cancelled.push(self.sign_step(Some(ended), None, sequels, source, Some(term))?);
+            let extras = Extras { sequels, source: Some(source), ..Extras::default() };
+            cancelled.push(self.sign_step(Some(ended), None, extras, Some(term))?);
         }
         // New threads go first, so that revisions can name them.
         let mut issues = Vec::from_iter(steps.issues.iter().enumerate());
@@ -114,7 +121,11 @@ impl Engine {
             let Part { is_open, start_s, end_s, .. } = issue.part;
             let term = (!is_open).then(|| Term { date_s: narrow(start_s), end_s: end_s.map(narrow), ..term });
             let warning = Some(self.warning_of(draft)?);
-            signed[place] = self.sign_step(issue.replaced.as_ref(), warning, sequels, source, term)?;
+            // The gateway's clock and this device's differ on whether it has expired.
+            let is_time_unsure =
+                end_s.is_some_and(|end_s| (times.now_s + 1..=times.latest_s).contains(&end_s));
+            let extras = Extras { sequels, source: Some(source), is_time_unsure, ..Extras::default() };
+            signed[place] = self.sign_step(issue.replaced.as_ref(), warning, extras, term)?;
         }
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
@@ -123,13 +134,12 @@ impl Engine {
         &mut self,
         replaced: Option<&Standing>,
         warning: Option<Warning>,
-        sequels: Vec<Sequel>,
-        source: Source,
+        extras: Extras,
         term: Option<Term>,
     ) -> Result<Option<Alert>, Problem> {
         self.take_back_identity()?;
         let revised = replaced.map(|it| (it.alert.thread, it.signed.id));
-        let (now, extras) = (self.now, Extras { sequels, source: Some(source), ..Extras::default() });
+        let now = self.now;
         let id = self.resident()?.0.issue_alert_with(now, revised, warning, extras, term)?.id;
         Ok(self.alert_with(id))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use harbor_alert::{Nodes, Source};
-use harbor_cap::{Info, Message};
+use harbor_cap::{Info, Message, Outlines};
 
 use super::cover::Cover;
 use super::history::{Record, Zones, digest, short};
@@ -31,13 +31,20 @@ pub struct File {
 }
 
 impl Engine {
-    pub(super) fn open_cap(&self, file: &[u8], told_s: Option<u32>) -> Result<File, Problem> {
+    pub(super) fn open_cap(
+        &self,
+        file: &[u8],
+        everywhere: bool,
+        told_s: Option<u32>,
+    ) -> Result<File, Problem> {
         if self.client.as_ref().is_some_and(|client| client.is_displaced()) {
             return Err(Problem::invalid(
                 "another device has this identity, and may have issued alerts; use this device, and open the file again",
             ));
         }
-        let mut message = Message::read(file).map_err(Problem::invalid)?;
+        let outlines = if everywhere { Outlines::Overruled } else { Outlines::Needed };
+        let mut message = Message::read(file, outlines).map_err(Problem::invalid)?;
+        self.see_through_hollow_updates(&mut message);
         let times = self.times_for(&message, told_s);
         let (blocks, doubt) =
             (message.infos.clone(), told_s.is_none().then(|| self.doubt_for(times, &message)));

@@ -1,10 +1,11 @@
 //! From a CAP message's `<info>` blocks to one alert for each part of the region that has its own words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_alert::Nodes;
+use harbor_alert::{Details, Nodes};
 use harbor_cap::{Info, Message};
 
+use super::details;
 use super::times::{CLOCK_SLACK_S, Times};
 use crate::api::{Problem, Shape, Wording};
 use crate::engine::{Region, area};
@@ -13,9 +14,13 @@ use crate::engine::{Region, area};
 const DEFAULT_LIFETIME_S: i64 = 86_400;
 const LONGEST_LIFETIME_S: i64 = harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed();
 
+#[derive(Default)]
 pub struct Part {
     pub nodes: Nodes,
     pub wordings: Vec<Wording>,
+    pub details: Details,
+    /// How it differs from its blocks.
+    pub cautions: BTreeSet<String>,
     /// The Unix time from which its lifetime counts.
     pub start_s: i64,
     pub lifetime_s: u32,
@@ -34,11 +39,17 @@ impl Part {
 }
 
 pub fn shapes(info: &Info) -> Vec<Shape> {
-    let shape = |shape| match shape {
+    info.shapes.iter().cloned().map(shape).collect()
+}
+
+fn shape(drawn: harbor_cap::Shape) -> Shape {
+    match drawn {
         harbor_cap::Shape::Circle { centre, km } => Shape::Circle { centre, km },
         harbor_cap::Shape::Polygon(corners) => Shape::Polygon(corners),
-    };
-    info.shapes.iter().cloned().map(shape).collect()
+        harbor_cap::Shape::Holed { outline, holes } => {
+            Shape::Holed { outline: shape(*outline).into(), holes }
+        }
+    }
 }
 
 /// The nodes of each block, if it draws its area.
@@ -122,22 +133,34 @@ pub fn divide(
     }
     let mut parts: Vec<Part> = Vec::new();
     for (places, nodes) in audiences {
-        let blocks = places.iter().map(|&place| &infos[place]);
-        let Some(longest) = blocks.clone().max_by_key(|info| left_s(now_s, info)) else { continue };
+        let (mut blocks, mut cautions) =
+            (Vec::from_iter(places.iter().map(|&place| &infos[place])), BTreeSet::new());
+        details::drop_all_clears(&mut blocks, &mut cautions);
+        let details = details::of(&blocks, &mut cautions);
+        let Some(longest) = blocks.iter().copied().max_by_key(|info| left_s(now_s, info)) else { continue };
         let lifetime_s = left_s(passed_s, longest).min(LONGEST_LIFETIME_S) as u32;
         let texts = harbor_cap::texts(blocks).into_iter();
         let wordings = Vec::from_iter(texts.map(|(language, text)| Wording { language, text }));
         let (is_open, end_s) = (longest.expires_s.is_none(), longest.expires_s);
         let reach_s = |end_s: Option<i64>| end_s.map(|end_s| end_s.min(now_s + LONGEST_LIFETIME_S));
-        match parts
-            .iter_mut()
-            .find(|part| (&part.wordings, reach_s(part.end_s)) == (&wordings, reach_s(end_s)))
-        {
+        match parts.iter_mut().find(|part| {
+            (&part.wordings, &part.details, reach_s(part.end_s)) == (&wordings, &details, reach_s(end_s))
+        }) {
             Some(part) => {
                 part.nodes.extend(nodes);
+                part.cautions.extend(cautions);
                 part.end_s = part.end_s.max(end_s);
             }
-            None => parts.push(Part { nodes, wordings, start_s: passed_s, lifetime_s, is_open, end_s }),
+            None => parts.push(Part {
+                nodes,
+                wordings,
+                details,
+                cautions,
+                start_s: passed_s,
+                lifetime_s,
+                is_open,
+                end_s,
+            }),
         }
     }
     parts

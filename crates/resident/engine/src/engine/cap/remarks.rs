@@ -42,7 +42,7 @@ fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
         )
     } else if left_s <= 0 {
         let minutes = -left_s / 60;
-        Problem::invalid(format_args!("it expired {minutes} minutes ago, by this machine’s clock"))
+        Problem::invalid(format_args!("it expired {minutes} min ago, by this machine’s clock"))
     } else if record.nodes.as_ref().is_some_and(Nodes::is_empty) {
         Problem::invalid(area::NO_GATEWAY)
     } else {

@@ -60,11 +60,12 @@ impl Standing {
     }
 
     /// A version for only these nodes, which ends when it does.
-    fn narrowed(&self, passed_s: i64, nodes: Nodes) -> Issue {
+    pub fn narrowed(&self, passed_s: i64, nodes: Nodes) -> Issue {
         let start_s = passed_s.max(self.signed.alert().start_s().into());
         let left_s = self.alert.expires_s.map_or(0, i64::from) - start_s;
         let (wordings, lifetime_s) = (self.alert.wordings.clone(), left_s.max(1) as u32);
-        let part = Part { nodes, wordings, start_s, lifetime_s, is_open: false, end_s: None };
+        let details = self.alert.details.clone().into();
+        let part = Part { nodes, wordings, details, start_s, lifetime_s, ..Part::default() };
         Issue { replaced: Some(self.clone()), part, is_test: self.alert.is_test }
     }
 }
@@ -85,7 +86,7 @@ impl Issue {
     }
 
     pub fn draft(&self, region: &Region) -> AlertDraft {
-        let Part { nodes, wordings, lifetime_s, .. } = &self.part;
+        let Part { nodes, wordings, details, lifetime_s, .. } = &self.part;
         let near = nodes.iter().map(|&node| Shape::Near { node: region.node_name(node), km: 0.0 });
         AlertDraft {
             thread: self.replaced.as_ref().map(|it| it.alert.thread),
@@ -93,6 +94,7 @@ impl Issue {
             lifetime_s: *lifetime_s,
             is_test: self.is_test,
             area: near.filter(|_| nodes.len() < region.warnable().count()).collect(),
+            details: details.clone().into(),
         }
     }
 }

@@ -1,16 +1,17 @@
 //! Working out what a file would do.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use harbor_alert::{MOST_CURRENT, Nodes, Source};
-use harbor_cap::Message;
+use harbor_alert::{Nodes, Source, THREADS_EACH};
+use harbor_cap::{Info, Message};
 
 use super::history::{History, Record, short};
 use super::opening::{Areas, File};
 use super::parts::{self, Part};
 use super::steps::{Standing, Steps};
 use super::times::{CLOCK_SLACK_S, Times, narrow};
-use super::{by_hand, memos, remarks, sources};
+use super::{by_hand, details, hollow, memos, remarks, sources};
 use crate::api::{Alert, Problem};
 use crate::engine::Engine;
 
@@ -24,6 +25,8 @@ pub struct Reading {
     pub times: Times,
     /// It has no steps either, if the alerter must say which of these times it is.
     pub unsure_s: Option<[i64; 2]>,
+    /// Nor has it any if it is a [`hollow`] update with nothing to repeat. These alerts carry it already.
+    pub leaves: Option<Vec<Alert>>,
     pub source: Source,
     pub cautions: Vec<String>,
 }
@@ -35,12 +38,16 @@ impl Engine {
         everywhere: bool,
         told_s: Option<u32>,
     ) -> Result<Reading, Problem> {
-        let ((_, region), mut file) = (self.viewer()?, self.open_cap(file, told_s)?);
+        let ((_, region), mut file) = (self.viewer()?, self.open_cap(file, everywhere, told_s)?);
         let alerts = self.alerts_at(file.times.passed_s);
         let (mut read, in_force) =
             (memos::load(&self.store, file.times.now_s, &alerts)?, self.standing_among(&alerts)?);
         let told = [self.earlier_releases_messages(region), self.told_messages()?].concat();
         self.ensure_within_reach(&file.record)?;
+        if hollow::is_hollow(&file.message) {
+            take_record(&mut read, &file.message);
+            return self.study_hollow_update(file, read, &told, &in_force);
+        }
         let areas = file.place(region, everywhere || self.was_overruled(&file.record), &in_force);
 
         let memo = take_record(&mut read, &file.message);
@@ -84,7 +91,7 @@ impl Engine {
         self.conclude(file, &history, steps, cautions)
     }
 
-    /// With a caution for each area that it leaves out. Of the alerts in force, it may act only on the `others`.
+    /// With a caution for each area or block that it leaves out. Of the alerts in force, it may act only on the `others`.
     fn steps_of(
         &self,
         file: &mut File,
@@ -95,6 +102,7 @@ impl Engine {
         let all = Nodes::from_iter(self.viewer()?.1.warnable());
         let valid = Vec::from_iter(self.client.iter().flat_map(|it| it.valid_alerts()));
         parts::fill_in_expiry(file.times, &mut file.message, &areas);
+        let drawn = areas.clone();
         by_hand::leave_out_ended(file, &mut areas, &all, &valid);
         let cancelled = by_hand::cancelled_since(file, history, &all, &valid, self.revisable());
         let open = cancelled.iter().fold(all.clone(), |open, (_, nodes)| &open - nodes);
@@ -103,11 +111,17 @@ impl Engine {
             parts.iter_mut().for_each(|part| part.nodes = &part.nodes - &standing.nodes);
         }
         parts.retain(|it| !it.nodes.is_empty());
+        let mut remarks = BTreeSet::from_iter(parts.iter().flat_map(|it| it.cautions.clone()));
+        let is_unused = |(info, area): &(&Info, &Option<Nodes>)| {
+            parts::left_s(file.times.passed_s, info) <= 0 || area.as_ref().is_some_and(Nodes::is_empty)
+        };
+        let unused = file.message.infos.iter().zip(&drawn).filter(is_unused).filter(|_| !parts.is_empty());
+        remarks.extend(unused.map(|(info, _)| details::left_out(info)));
         let steps = Steps::new(file.times.passed_s, &file.record, parts, history, &others);
         let cautions = cancelled.iter().map(|(number, _)| {
             format!("an alerter cancelled alert {number} after this file was sent, so its area is left out; to warn that again, issue a new alert")
         });
-        Ok((Steps { carrying: left_alone, ..steps }, cautions.collect()))
+        Ok((Steps { carrying: left_alone, ..steps }, cautions.chain(remarks).collect()))
     }
 
     /// Why a file has no steps.
@@ -134,8 +148,9 @@ impl Engine {
         let File { message, record, times, is_overruled, .. } = file;
         cautions.extend(remarks::cautions(times, &message, &record, &steps));
         cautions.extend(remarks::what_is_lacking(&record, history, &steps));
+        cautions.extend(details::cautions(&message.omissions));
         let source = sources::of(&record, history, &self.published_messages()?, is_overruled);
-        Ok(Reading { record, issued: None, steps, times, unsure_s: None, source, cautions })
+        Ok(Reading { record, issued: None, steps, times, unsure_s: None, leaves: None, source, cautions })
     }
 
     fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: &[Standing]) -> Result<(), Problem> {
@@ -144,9 +159,9 @@ impl Engine {
         }
         let in_force =
             in_force.iter().filter(|it| it.alert.is_own).count().saturating_add_signed(steps.growth());
-        if in_force > MOST_CURRENT {
+        if in_force > THREADS_EACH {
             return Err(Problem::invalid(format_args!(
-                "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}"
+                "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {THREADS_EACH}"
             )));
         }
         Ok(())

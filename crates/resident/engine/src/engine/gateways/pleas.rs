@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_client::Body;
-
 use crate::api::{Call, Command, Content, Label, Message, PAGE_ROWS, Problem, State};
-use crate::engine::calls::Tells;
+use crate::engine::calls::{Tells, Words};
 use crate::engine::sending::pack;
 use crate::link::Plea;
 use crate::{Engine, Now, party};
@@ -22,6 +20,7 @@ impl Engine {
                     words: words.clone(),
                     with_name: true,
                     position: None,
+                    need: None,
                     age: Duration::ZERO,
                 })
             }
@@ -50,6 +49,7 @@ impl Engine {
             words: message.text?,
             with_name: call.name.is_some(),
             position: call.position.and_then(|place| place.degrees),
+            need: call.need,
             age: age.unwrap_or_else(|| self.store.time_since(message.written_at_ms)),
         })
     }
@@ -57,7 +57,7 @@ impl Engine {
     /// It has the resident's name only if they have given that to this network's desks.
     pub(crate) fn take_plea(&mut self, now: Now, plea: &Plea) -> Result<(), Problem> {
         self.call_with(now, plea, |engine, words| {
-            engine.call_with_age(plea.label, words, plea.with_name, plea.position)
+            engine.call_as(plea.label, words, plea.with_name, plea.position)
         })
     }
 
@@ -68,13 +68,18 @@ impl Engine {
         self.call_with(now, plea, follow)
     }
 
-    /// The open call that a host's new one may be added to. One without a name goes with a call that has one only if
-    /// the host has had that too.
-    pub(crate) fn open_call_for(&self, plea: &Plea, host: &Self) -> Option<(Label, Call)> {
+    /// The open call that a host's new one may be added to. Unless the resident has said whether it `is_wanted`, one without a
+    /// name goes with a call that has one only if the host has had that too.
+    pub(crate) fn open_call_for(
+        &self,
+        plea: &Plea,
+        host: &Self,
+        is_wanted: Option<bool>,
+    ) -> Option<(Label, Call)> {
         let is_hosts = |first| matches!(host.store.message_labelled(first), Ok(Some(_)));
-        self.open_call()
-            .ok()?
-            .filter(|(first, call)| plea.with_name || call.name.is_none() || is_hosts(*first))
+        let tells_nothing =
+            |(first, call): &(Label, Call)| plea.with_name || call.name.is_none() || is_hosts(*first);
+        self.open_call().ok()?.filter(|open| is_wanted.unwrap_or_else(|| tells_nothing(open)))
     }
 
     pub(crate) fn note_shared(&mut self, plea: &Plea) {
@@ -85,12 +90,13 @@ impl Engine {
         &mut self,
         now: Now,
         plea: &Plea,
-        call: impl FnOnce(&mut Self, (Body, Duration)) -> Result<(), Problem>,
+        call: impl FnOnce(&mut Self, Words) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         if self.store.message_labelled(plea.label)?.is_some() {
             return self.call_for(plea).map(drop).ok_or_else(|| Problem::invalid("that label is in use"));
         }
-        let words = (pack(&Content::Emergency(plea.words.clone()), false)?, plea.age);
+        let body = pack(&Content::Emergency(plea.words.clone()), false)?;
+        let words = Words { body, need: plea.need, age: plea.age };
         self.store.set_for_emergency(true);
         let outcome = self.step(now, |engine| call(engine, words));
         self.store.set_for_emergency(false);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use super::Device;
+use super::{Device, Offer};
 use crate::Now;
 use crate::api::{Command, Label, Placed, Problem, State};
 use crate::link::App;
@@ -21,6 +21,7 @@ impl Device {
 
     /// Call it after each input.
     pub(super) fn review_place(&mut self, now: Now) {
+        self.last_offer = Offer::latest(&self.home).or(self.last_offer.take());
         let own = self.home.status();
         let own = own.gateway.as_ref().map(|_| own.host.clone().unwrap_or_default());
         let attached = self.guests.iter().filter(|(_, guest)| guest.app.status().gateway.is_some());
@@ -33,8 +34,9 @@ impl Device {
             self.bring_waiting_calls(now);
         }
         self.end_calls_left_behind(now);
+        self.follow_alerts(now);
         for (network, guest) in &self.guests {
-            match guest.is_open() {
+            match guest.is_open() || guest.app.engine.has_alert_in_force() {
                 true => self.place.open.insert(network.clone()),
                 false => self.place.open.remove(network),
             };
@@ -65,9 +67,11 @@ impl Device {
     }
 
     /// Whoever has the resident's open call at home may be on their way to them, and so gets a call to a host too.
-    fn tell_own_desks(&mut self, now: Now, network: &str, plea: &Plea) {
+    fn tell_own_desks(&mut self, now: Now, network: &str, plea: &Plea, is_wanted: Option<bool>) {
         let host = self.guests.get(network).filter(|guest| self.home.has_treaty_with(&guest.app));
-        if let Some(open) = host.and_then(|host| self.home.engine.open_call_for(plea, &host.app.engine)) {
+        if let Some(open) =
+            host.and_then(|host| self.home.engine.open_call_for(plea, &host.app.engine, is_wanted))
+        {
             // The call has been made, whatever becomes of this.
             _ = self.home.with_engine(now, |it| it.add_plea_to(now, plea, open));
             self.note_if_shared(plea);
@@ -100,9 +104,11 @@ impl Device {
 
     /// Carries out a command in a network. If it amounts to a call, that is made where the resident is.
     pub(super) fn route(&mut self, now: Now, network: &str, command: Command) -> Result<Value, Problem> {
-        if let &Command::Call { label, ref words, with_name, position } = &command {
-            let plea = Plea { label, words: words.clone(), with_name, position, age: Duration::ZERO };
-            return self.command(now, network, command).inspect(|_| self.tell_own_desks(now, network, &plea));
+        if let &Command::Call { label, ref words, with_name, position, details } = &command {
+            let (need, age) = (details.need, Duration::from_secs(details.age_s.into()));
+            let plea = Plea { label, words: words.clone(), with_name, position, need, age };
+            let outcome = self.command(now, network, command);
+            return outcome.inspect(|_| self.tell_own_desks(now, network, &plea, details.tells_own_desk));
         }
         let app = self.app(network).filter(|_| !self.guests.is_empty());
         let Some((plea, app)) = app.and_then(|app| app.engine.plea_in(&command)).zip(app) else {

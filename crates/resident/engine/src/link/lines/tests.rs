@@ -1,4 +1,4 @@
-use harbor_applink::NodeEnd;
+use harbor_applink::{Doorstep, NodeEnd};
 use harbor_bundle::app::{Delivery, GatewayClock, Packet};
 use harbor_bundle::{Envelope, Kind, Lifetime, Mailbox};
 use harbor_region::Region;
@@ -18,6 +18,44 @@ fn so_does_one_of_forty_minutes() {
     assert_eq!(attachments_for_video(25_000).ok(), Some(5), "it looks twice");
 }
 
+#[test]
+fn an_app_that_a_crowded_gateway_keeps_waiting_stays_on_its_socket_and_tells_of_its_emergency() {
+    let region =
+        "name = 'one'\nnode = [{ name = 'quay', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }]";
+    let (plan, keys) = Plan::with_seeded_keys(Region::parse(region).unwrap(), 1);
+    let (plan, mut now, mut lines) = (Arc::new(plan), Instant::ZERO, Lines::new(8));
+    let candidate = Candidate { address: "quay".into(), is_home: true, is_likely: true, is_guess: false };
+    lines.dialler.aim(now, NodeId(0), &[candidate]);
+    let (called, mut dials, mut doorstep) = (now + Duration::from_secs(120), 0, None::<Doorstep>);
+    loop {
+        lines.handle_timeout(now);
+        lines.set_emergency(|| now >= called);
+        lines.poll_traffic(now, false);
+        match lines.actions.pop_front() {
+            Some(Action::Dial(socket, _)) => {
+                dials += 1;
+                lines.handle_opened(now, socket, &plan);
+            }
+            Some(Action::Write(socket, record)) => {
+                match &mut doorstep {
+                    None => doorstep = Doorstep::new([1; 32], NodeId(0), &keys[0].public(), &record),
+                    Some(doorstep) => {
+                        if doorstep.hear(&keys[0], &record).unwrap() {
+                            break;
+                        }
+                    }
+                }
+                lines.handle_record(now, socket, &doorstep.as_ref().unwrap().wait());
+            }
+            _ => {
+                assert!(now < called, "it has not said so at once");
+                now = lines.deadline().unwrap().min(called);
+            }
+        }
+    }
+    assert_eq!((dials, now), (1, called));
+}
+
 /// The home has 7.5 MB for the app, and hands it over anew on each link.
 fn attachments_for_video(rate_bps: u64) -> Result<u32, Box<dyn std::error::Error>> {
     let node = |n| format!("{{ name = 'n{n}', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }}");
@@ -30,7 +68,13 @@ fn attachments_for_video(rate_bps: u64) -> Result<u32, Box<dyn std::error::Error
         |n: u16| Candidate { address: n.to_string(), is_home: n == 0, is_likely: n == 0, is_guess: false };
     let (to, sealed) = (Mailbox { home, hint: 1 }, vec![7; 7_500_000].into());
     let envelope = Envelope { to, kind: Kind::Bulk, lifetime: Lifetime::DEFAULT, sealed };
-    let video = ToApp::Deliver(Delivery { number: 1, envelope, age: Duration::ZERO, urgent: false });
+    let video = ToApp::Deliver(Delivery {
+        number: 1,
+        envelope,
+        age: Duration::ZERO,
+        counting: harbor_bundle::Counting::Broken,
+        urgent: false,
+    });
     let mut lines = Lines::new(8);
     lines.dialler.aim(now, home, &[0, 1].map(candidate));
 

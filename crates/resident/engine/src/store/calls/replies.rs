@@ -73,6 +73,7 @@ impl Store {
         }
         // An author tells it from one of our own, which could be sent again.
         self.run("UPDATE message SET author = '' WHERE id = ? AND coalesce(author, label) IS NULL AND state != 'colleagues'", [id])?;
+        self.run("UPDATE message SET is_confirmed = ? WHERE id = ?", (reply.is_confirmed, id))?;
         self.date_reply(id, reply.age)?;
         let sql = format!(
             "SELECT id FROM message WHERE contact = ? AND {PLACE} > ?

@@ -1,6 +1,7 @@
 // The engine's worker. Nothing that the engine says leaves it until the browser has stored what led to it.
 
 import init, { Phone } from "../built/engine.js";
+import { fetchEngine } from "../unpack.js";
 import { Halt } from "./halt.js";
 import { openFleeting, openIndexed } from "./indexed.js";
 import { keepPlan, lastPlan } from "./last-plan.js";
@@ -62,7 +63,7 @@ async function run({ site, keptPlan, isWalkUp, standIn, closedCalls, ...last }) 
     keptPlan ?? download(`${site}region.plan`).catch(unreachable),
     isWalkUp ? undefined : download(`${site}names.json`).catch(unreachable),
     compiled
-      .then((module) => init({ module_or_path: module ?? `${site}phone/built/engine_bg.wasm` }))
+      .then((module) => init({ module_or_path: module ?? fetchEngine(site, isWalkUp) }))
       .catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
   ]);
   let status = "";

@@ -1,0 +1,120 @@
+//! Mail for a county that nothing leads to.
+
+use std::time::Duration;
+
+use harbor_region::NodeId;
+use harbor_scenario::{Action, Digest, Step, What};
+
+use crate::story::{ANN, BOB, HOUR_S, Story, WIFI};
+use crate::stranded::{load_open, play_open};
+
+/// Bob's county is node 0, and is destroyed with node 1, which is its only neighbour and has all its heirs.
+/// Ann's has nodes 2 and 3, the next 4 and 5, and the last 6 and 7.
+fn ann_writes_to_bob_at(shelter: u16, more_borders: &[(u16, u16)]) {
+    let links = (0..7).map(|node| (node, node + 1)).chain(more_borders.iter().copied());
+    let links = Vec::from_iter(links.map(|(a, b)| (a, b, WIFI)));
+    let mut story = Story::of_counties("abccddee", [3, 0], &links, &[]);
+    story.at(10, Action::Kill(vec![NodeId(0), NodeId(1)]));
+    story.go(100, BOB, shelter);
+    story.send(200, [ANN, BOB], 60);
+    story.settles_by(2 * HOUR_S);
+}
+
+#[test]
+fn mail_finds_him_in_any_county_where_nothing_leads_to_his_own() {
+    [2, 5, 7].into_iter().for_each(|shelter| ann_writes_to_bob_at(shelter, &[]));
+}
+
+#[test]
+fn and_where_two_counties_each_count_on_the_others_way_there() {
+    [2, 5, 7].into_iter().for_each(|shelter| ann_writes_to_bob_at(shelter, &[(1, 4)]));
+}
+
+/// No gossip tells the border of a shelter that only a radio reaches, and its notes have no keeper to go to.
+#[test]
+fn mail_finds_him_at_a_shelter_that_only_a_radio_reaches() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI)];
+    let mut story = Story::of_counties("abcdd", [2, 0], &links, &[&[3, 4]]);
+    story.at(10, Action::Kill(vec![NodeId(0), NodeId(1)]));
+    story.go(100, BOB, 4);
+    story.send(200, [ANN, BOB], 60);
+    story.settles_by(6 * HOUR_S);
+}
+
+#[test]
+fn and_in_a_county_that_only_a_radio_reaches() {
+    let links = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI), (5, 6, WIFI)];
+    for shelter in [4, 6, 7] {
+        let mut story = Story::of_counties("abcddeee", [2, 0], &links, &[&[3, 4], &[3, 5], &[6, 7]]);
+        story.at(10, Action::Kill(vec![NodeId(0), NodeId(1)]));
+        story.go(100, BOB, shelter);
+        story.send(200, [ANN, BOB], 60);
+        story.settles_by(12 * HOUR_S);
+    }
+}
+
+/// His own county is all that lay beyond the border, so his shelter itself knows that his notes have no way.
+#[test]
+fn and_where_his_hosts_border_led_to_those_two() {
+    let links = [(0, 1, WIFI), (1, 3, WIFI), (2, 3, WIFI)];
+    let mut story = Story::of_counties("abcdd", [2, 0], &links, &[&[3, 4]]);
+    story.at(10, Action::Kill(vec![NodeId(0), NodeId(1)]));
+    story.go(100, BOB, 4);
+    story.send(200, [ANN, BOB], 60);
+    story.settles_by(6 * HOUR_S);
+}
+
+/// Ann's county has a second part, which alone borders on Bob's. Her neighbour reaches it by another node than that border's.
+#[test]
+fn mail_crosses_its_own_countys_other_part_on_its_way_abroad() {
+    play_open("340000061");
+}
+
+/// The fiber's cut splits a county, whose spares for its other part come back to it. They once made 11,000 more.
+#[test]
+fn spares_that_come_back_from_a_neighbour_do_not_breed() {
+    let script = load_open("310002064");
+    let mut steps = Vec::from_iter(script.scenario.timeline().expect("a timeline").flatten());
+    let at = Duration::from_secs(1200);
+    steps.retain(|step| step.at < at);
+    steps.push(Step { at, action: Action::End });
+    let outcome = harbor_sim::play(&script.scenario.with_steps(steps), &script.settings.options(), &mut ())
+        .expect("it plays");
+    let spares = outcome.summary.counts["sent_round"];
+    assert!(spares < 1000, "{spares} spares went round");
+}
+
+/// journal/bugs/lost-in-split-counties.md has the causes of this and the next, which are drawn with `splits`.
+#[test]
+fn every_text_of_trial_310003079_is_shown() {
+    play_open("310003079");
+}
+
+#[test]
+fn every_text_of_trial_310003157_is_shown() {
+    let script = load_open("310003157");
+    let outcome = harbor_sim::play(&script.scenario, &script.settings.options(), &mut ()).expect("it plays");
+    let shown = Vec::from_iter(outcome.history.iter().filter_map(|event| match &event.what {
+        What::Shown { place, digest } => Some((place.from, place.to, *digest)),
+        _ => None,
+    }));
+    // As in the verdict, these need not arrive.
+    let excused = Vec::from_iter(outcome.history.iter().filter_map(|event| match &event.what {
+        What::Refused { id, .. } | What::Replaced { id } => Some(id),
+        _ => None,
+    }));
+    for step in script.scenario.timeline().expect("a timeline") {
+        if let Action::Send(text) = step.expect("a step").action
+            && !excused.contains(&&text.id)
+        {
+            let digest = Digest::of(&text.body_bytes());
+            assert!(shown.contains(&(text.from, text.to, digest)), "message {} was never shown", text.id);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "message check-in-0 was shown, and its sender never had the receipt")]
+fn known_issue_every_sender_of_trial_310003157_has_a_receipt() {
+    play_open("310003157");
+}

@@ -1,0 +1,33 @@
+# Mail for a dead home misses the other part of a split county
+
+**Found by** the fault simulator, with seeds 310003079 and 310003157, borders and splits. 0.6.0 fails both trials.
+
+**How it shows.** A text is never shown, though its reader is attached and a way leads there. No node discards it, but it waits at the wrong node.
+
+In both trials the reader's home node is destroyed, and what is left of the county is in two parts that only a neighbouring county joins. Each part picks its own node to stand in for the home. The text waits at one of them, and only the other knows where the reader is. Spare copies should cross through the neighbour, addressed to the county's own border nodes in the other part, which the code calls *doors*. `Router::doors_to` guesses those by searching outward from the home, and in each trial the guess leaves out the one living door.
+
+We traced both by logging each bundle's arrival, choice of target and end at every node. The log shows where copies went. Why the search chose so is our reading of its code.
+
+**Cause in 310003079 (message 16).** No spare is sent at all. The parts are radio-3 with radio-4, and gateway-7. The search goes no further from a dead node that a radio of this part should hear, as such a node joins nothing. The home, radio-8, is such a node, so the search ends where it starts and never finds gateway-7 behind it. The text and all its repairs stop at radio-3, and the reader's notes of where she is stop at gateway-7.
+
+**Cause in 310003157 (message 26).** Every spare goes to a dead door. The parts are radio-8 and radio-3, and radio-7 of the neighbour hears both. The search stops at three doors (`MOST_DOORS`): radio-2, gateway-0 and gateway-1, which are all destroyed. The reader is at radio-3, which would be the fourth. Radio-7 hands each spare back to radio-8, and every later round picks the same three.
+
+**The general cure.** A guess may decide which doors are tried first, but must not rule any out for good. Mail whose home has no route must in time try every border node of its county that only a neighbour may reach. That holds for receipts too, and for mail that another node sent.
+
+| who tries every door | 310003079 | 310003157 |
+| --- | --- | --- |
+| Nobody | Message 16 is never shown | Message 26 is never shown |
+| A message's origin, in its later rounds | Passes | Message 26 is shown, but check-in-0 gets no receipt, as receipts have no rounds |
+| Also a receipt's origin, if the search finds any door | Passes | Check-in-11 gets no receipt. Its sender is in the neighbour, and its repairs get only the three doors |
+| Also any node with a repair, on that condition | Passes | Message 38 gets no receipt. We didn't trace that |
+| Also any node with any mail, on that condition | Passes | Passes |
+
+The last row sent to all doors at once, with no limit, for every message of a home that was merely dark for the night.
+
+**Fix.** `core/src/border/rounds.rs` and `turns.rs`. The first sending is as before. Any mail that still waits at a stand-in after five minutes, be it a receipt or another node's, then has rounds of its own at growing gaps. Each round takes the next 16 doors by IP, and once the mail is an hour old the next three by air, with the standing of a repair. Files take no air.
+
+**Tests.** `every_text_of_trial_310003079_is_shown` and `every_text_of_trial_310003157_is_shown`. The trials are in `crates/lab/faults/tests/late`.
+
+**A third case** was the one failure among 120 fresh seeds after that, 340000061. The reader's county borders only on the other part of the sender's. The spare for that border's node was handed back, as other counties look for such a node from its border's far side. Mail for a home abroad now has the same rounds, if the border that leads there is out of reach. `mail_crosses_its_own_countys_other_part_on_its_way_abroad` plays it.
+
+**Still open: check-in-0 of 310003157 gets no receipt.** Its sender's home, radio-4, is destroyed, and she has moved from radio-7 to radio-3. We logged every node's custody for a day, and followed a late receipt for her mailbox. Radio-8, the stand-in, forwards it to radio-7, which hands it back, and copies still pass between the two at the day's end. Its spares go to gateway-0, gateway-1 and radio-4, which are all destroyed. It never has a round, and never reaches radio-3. By our reading of the code, that is because `try_other_doors` serves only mail that waits, and this is forwarded at once. We didn't find which change of timing exposed it. `known_issue_every_sender_of_trial_310003157_has_a_receipt` plays it.
