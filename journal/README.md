@@ -2,6 +2,8 @@
 
 Each file records one design decision: the problem, the options that were tried with their numbers, and what failed. Its figures are of its own time, and [the manual](../README.md#manual) has today's.
 
+The commits of most of the work on 0.7.0 were joined into one, which follows 0.6.0. So an id from that time names a build that can't be checked out, and the patches of that time in [experiments/](../experiments) may need fitting by hand.
+
 ## Messages and the client
 
 - [envelope](envelope.md): What each byte of a sealed message is for
