@@ -41,23 +41,29 @@ export function eavesdrop() {
 }
 
 /**
- * Runs in the page. A driver's press and release are separate steps, between which a note may appear above the button,
- * and push it away. A person would see that, and press again.
+ * Runs in the page, ahead of its scripts. A driver's aim, press and release are separate steps, between which a note may
+ * appear above the button, and push it away.
  */
-function watchPress() {
-  const note = (/** @type {boolean} */ hasSlidAway) => Object.assign(window, { hasSlidAway });
-  const first = { capture: true, once: true };
-  const onPress = (/** @type {Event} */ press) => {
-    const button = /** @type {Element} */ (press.target).closest("button");
-    const top = button?.getBoundingClientRect().top;
-    const onRelease = (/** @type {Event} */ release) => {
-      const isOff = button?.isConnected && !button.contains(/** @type {Node} */ (release.target));
-      note(Boolean(isOff && button.getBoundingClientRect().top !== top));
-    };
-    addEventListener("mouseup", onRelease, first);
-  };
-  note(false);
-  addEventListener("mousedown", onPress, first);
+export function watchPresses() {
+  /** @type {Event | undefined} */
+  let touch;
+  /** @type {Element | null} */
+  let pressed = null;
+  const controlUnder = (/** @type {Event} */ { target }) =>
+    target instanceof Element ? target.closest("button, label, summary, a") : null;
+
+  // If that is before the press, the driver cancels the press and makes another at once. It would stop the cancelled
+  // click only after the page had seen it, as the first half of a double tap.
+  addEventListener("pointerdown", (event) => (touch = event), true);
+  addEventListener("click", (it) => it.detail > 0 && touch?.defaultPrevented && it.stopImmediatePropagation(), true);
+
+  // If it is after, a person would see that, and press again. The page itself must allow for a button drawn anew in place.
+  const isStillUnder = (/** @type {Element} */ it, /** @type {Element | null} */ under) =>
+    it === under || (!it.isConnected && it.matches("button") && it.isEqualNode(under));
+  const onRelease = (/** @type {Event} */ event) =>
+    Object.assign(window, { hasSlidAway: pressed !== null && !isStillUnder(pressed, controlUnder(event)) });
+  addEventListener("mousedown", (event) => (pressed = controlUnder(event)), true);
+  addEventListener("mouseup", onRelease, true);
 }
 
 export class Screen {
@@ -86,6 +92,7 @@ export class Screen {
     page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
     page.on("request", (sent) => new URL(sent.url()).origin !== new URL(link).origin && faults.push(sent.url()));
     await page.addInitScript(eavesdrop);
+    await page.addInitScript(watchPresses);
     await page.goto(link);
     return screen;
   }
@@ -100,10 +107,9 @@ export class Screen {
   async click(target) {
     for (let presses = 0; presses < MOST_PRESSES; presses++) {
       await this.page.waitForTimeout(Math.max(0, this.#pressedAt + TAP_GAP_MS - performance.now()));
-      // The page may be loading anew, before the press or because of it.
-      await this.page.evaluate(watchPress).catch(() => {});
       await target.click();
       this.#pressedAt = performance.now();
+      // The page may be loading anew because of the press.
       if (!(await this.page.evaluate("window.hasSlidAway").catch(() => false))) return;
       console.warn(`This slid away under a press: ${target}`);
     }

@@ -74,7 +74,6 @@ test("a phone that has refused the local network says so while it is prepared", 
   await again.page.context().clearPermissions();
   await again.page.context().grantPermissions(["notifications"]);
   await again.isTold(/has refused this page the local network/);
-  // If a note moves the button under a press, the driver tries again at once, which the page takes for a double tap.
-  await until(() => again.press("Find a gateway").then(() => again.dialog.count()));
+  await again.press("Find a gateway");
   await again.dialog.getByText("Nearby devices").waitFor();
 });

@@ -5,7 +5,7 @@ import { join } from "node:path";
 
 import { chromium, firefox } from "playwright-core";
 
-import { PHONE, Screen } from "../browser/screen.js";
+import { PHONE, Screen, watchPresses } from "../browser/screen.js";
 import { GATEWAY_HOST, PATIENCE_MS, run, until } from "./county.js";
 import { PREPARED, WEB_HOST, WEB_NAME } from "./website.js";
 
@@ -16,7 +16,8 @@ const BLOCK = 2;
 const QUOTA_BYTES = 60 << 20;
 /**
  * What Firefox counts as errors of the page, though none is: a gateway that is out of reach, and a download that a
- * reload cut short. A file that the service worker fails to serve is reported in other words.
+ * reload cut short. A file that the service worker fails to serve is reported in other words, and so is a broken
+ * download that the page fails to catch.
  */
 const NO_FAULT =
   /ws:\/\/|^“TypeError: Error in input stream”|^Failed to load ‘’\. A ServiceWorker intercepted the request and encountered an unexpected/;
@@ -115,6 +116,7 @@ export class Phone {
     page.on("pageerror", (error) => NO_FAULT.test(error.message) || faults.push(error.message));
     page.on("console", (line) => /Content.Security|Trusted|panicked/.test(line.text()) && faults.push(line.text()));
     if (process.env.PAGE_LOGS) page.on("console", (line) => console.log(line.text()));
+    await page.addInitScript(watchPresses);
     await page.goto(link);
     return screen;
   }
