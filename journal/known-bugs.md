@@ -12,6 +12,8 @@ A model gathered 99 faults from the journal, the docs and the tests, and ran not
 | No bug | The row says why |
 | Speed work | [The page on performance](../docs/performance.md) has its figure |
 
+A state that says "in 0.7.0" was open in 0.6.0, and its note tells of the fault as it was then. [The README](../README.md#known-issues) lists all that is open today. A file in [bugs/](bugs) may call its bug open, as it was when that was written.
+
 Writing a test was no attempt at a fix. Several tests of clocks and restores ask for what the app can't tell from today's inputs, beside a plain test of what it does instead. A cure must bring it further evidence, and the test's stand-in for the network must then carry that.
 
 ## Losses
@@ -20,36 +22,36 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | --- | --- | --- | --- |
 | `a_message_that_could_arrive_is_shown` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 103001097, which has passed since c398ad02. |
 | `a_saved_message_is_shown_in_a_trial_with_borders` | Fixed | `hung_mirror_drops_last_copy` | [Its own file](bugs/hung_mirror_drops_last_copy.md) has the cause. |
-| `saved_on_one_disk_after_250_ms` | Open | `known_issue_a_text_that_is_saved_just_after_an_unnoticed_cut_outlives_its_gateways_disk` | Just after a gateway's only link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. A second reader, which is a model, failed to refute [the proof](bugs/saved_on_one_disk_after_250_ms.md). |
+| `saved_on_one_disk_after_250_ms` | Limit in 0.7.0 | | Just after a gateway's only link is cut, "Saved" can mean one disk, so a text is lost if that disk goes too and its sender stays away. A second reader, which is a model, failed to refute [the proof](bugs/saved_on_one_disk_after_250_ms.md). |
 | `every_disk_with_a_copy_is_lost` | Limit | | Nothing survives that could deliver the message or tell of it. |
 | `revoked_mirror_and_wiped_ward` | Fixed | `mail_outlives_a_gateway_that_is_wiped_while_its_mirror_is_being_revoked` | [Its file](bugs/revoked_mirror_and_wiped_ward.md) has the cure. |
 | `mirror_copy_gone_past_4_mib` | Fixed | `a_video_outlives_its_gateway_though_its_mirrors_disk_has_filled` | [Its own file](bugs/mirror_copy_gone_past_4_mib.md) has the cause. |
 | `resubmitted_text_has_no_mirror_copy` | Fixed | `resubmitted_text_has_no_mirror` | [Its own file](bugs/resubmitted_text_has_no_mirror.md) has the cause. |
-| `sender_left_recipient_restored` | Open | `sender_left_recipient_restored` | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. A second reader, which is a model, failed to refute [the proof](bugs/sender_left_recipient_restored.md). |
+| `sender_left_recipient_restored` | Limit in 0.7.0 | | If a reader restores an older backup, a saved text that needs a later key never opens unless its sender's app runs again. A second reader, which is a model, failed to refute [the proof](bugs/sender_left_recipient_restored.md). |
 | `lying_twin` | Fixed | `a_lying_twin_destroys_no_*` | A changed app that shared another's mailbox could claim their text at a wiped home. [Its file](bugs/lying_twin.md) has the cures. |
 | `cancelled_check_in_takes_both` | Fixed | `cancelled_check_in_takes_both` | [The replaced check-in comes back](bugs/cancelled_check_in_takes_both.md). |
 | `store_in_memory_says_saved` | Fixed | `image_in_memory_says_saved` | [Its own file](bugs/image_in_memory_says_saved.md) has the cause. |
 | `browser_evicts_identity` | Fixed | `phones/passkey.test.js` | A browser can erase a phone's identity and messages. A passkey now keeps a prepared phone's identity, and the rest is a limit. |
-| `two_lives_share_a_key` | Open | `known_issue_the_texts_of_any_number_of_lives_open_without_their_sender` | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. No fix was tried. Each further bit would only halve the chance. |
+| `two_lives_share_a_key` | Fixed in 0.7.0 | `the_texts_of_any_number_of_lives_open_without_their_sender` | One time in 65,536 where two copies of an app use one number, a text doesn't open until its sender returns. No fix was tried. Each further bit would only halve the chance. |
 
 ## Wrong answers
 
 | fault | state | test | notes |
 | --- | --- | --- | --- |
 | `a_gap_before_a_replaced_check_in_is_settled_soon_after_its_expiry` | Fixed | `the_trials_that_once_stranded_mail_pass` | That test plays trial 104001930, which had [this cause](bugs/gap_behind_replaced_check_in.md). |
-| `impossible_date_alert_sounds_stale` | Open | `known_issue_an_alert_with_an_impossible_date_sounds_however_long_its_app_was_closed` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
-| `corrected_alerter_ends_early` | Open | `known_issue_an_alert_ends_early_by_a_lag_that_no_gateway_saw` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `impossible_date_alert_sounds_stale` | Limit in 0.7.0 | `an_alert_with_an_impossible_date_says_that_its_time_is_unknown_until_its_alerter_stands_by_it` | An alert that was issued on a reset clock with no gateway sounds as new, however long its app was then closed. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
+| `corrected_alerter_ends_early` | Limit in 0.7.0 | `an_alert_that_may_end_early_by_a_lag_that_no_gateway_saw_may_stand_until_its_alerter_dates_it_anew` | If an alerter's clock is a little slow, and is put right while an alert waits for a gateway, that alert ends early by as much. A second reader, which is a model, refuted the proof that no cure exists. [The limits](../docs/limits.md) name the cure, which is not built. |
 | `reopened_gap_missing_at_once` | Fixed | `a_gap_is_not_missing_early_because_another_copy_wrote_with_a_short_lifetime` | [Its own file](bugs/reopened_gap_missing_at_once.md) has the cause. |
-| `lists_agree_during_a_block_with_no_further_post` | Open | `known_issue_lists_agree_during_a_block_with_no_further_post` | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
+| `lists_agree_during_a_block_with_no_further_post` | Limit in 0.7.0 | | If changes to a group cross during a block, a member's list can lack one until the block ends, and his posts then miss anyone whom it added. |
 | `false_gap_for_replaced_check_in` | Fixed | `replaced_check_ins_leave_no_gap_among_the_texts_of_two_lives` | [Its own file](bugs/false_gap_for_replaced_check_in.md) has the cause. |
-| `gap_pending_behind_undated_text` | Open | `known_issue_a_gap_is_overdue_on_time_after_an_outage_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
-| `put_back_caller_split_call` | Open | `known_issue_a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches` | It is [fixed where quick links join the desks](bugs/put_back_caller_split_call.md). By radio, the second desk still lacks her first words. |
+| `gap_pending_behind_undated_text` | Limit in 0.7.0 | `a_gap_is_not_said_to_be_on_its_way_past_its_expiry_though_its_sender_and_her_gateway_are_fast` | If a sender's and her gateway's clocks are both fast, a gap stays pending past its expiry, by up to the time for which nodes were off. |
+| `put_back_caller_split_call` | Fixed in 0.7.0 | `a_put_back_callers_call_is_whole_at_a_desk_that_no_quick_link_reaches` | It is [fixed where quick links join the desks](bugs/put_back_caller_split_call.md). By radio, the second desk still lacks her first words. |
 | `slow_dispatcher_keeps_calls_apart` | Fixed | `a_closed_call_stays_apart_from_her_next_though_its_dispatchers_clock_is_wrong` | [Its file](bugs/slow_dispatcher_keeps_calls_apart.md) has the cause. |
 | `untraced_gaps_after_restores` | Not reproduced | `a_restored_sender_leaves_no_gap_once_all_that_she_sent_has_come` | Two gaps had stayed in one random story on an older build. None did in 2,000 seeded stories of a restored sender. |
-| `expired_or_missing_early_by_two_clocks` | Open | `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
-| `text_after_block_is_folded` | Open | `known_issue_a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
+| `expired_or_missing_early_by_two_clocks` | Fixed in 0.7.0 | `a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` | If a device's and its gateway's clocks are wrong together, a script's line can say `expired` or `missing` for a live message. The test shows `missing`. |
+| `text_after_block_is_folded` | Fixed in 0.7.0 | `a_slow_senders_text_from_after_a_block_is_not_folded` | A text that was written after an unblock is folded, with no sound, if its sender's clock is slow. |
 | `closed_call_returns_as_open` | Fixed | `a_phone_out_of_a_drawer_brings_no_closed_call_to_another_desk` | Gateways keep a closed call's marks until they need the room. |
-| `live_alert_does_not_sound` | Open | `known_issue_a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
+| `live_alert_does_not_sound` | Fixed in 0.7.0 | `a_live_alert_sounds_though_every_clock_near_its_issuer_is_slow` | A live alert is listed as expired, and doesn't sound, if several clocks are wrong together and a node restarts before passing it on. |
 | `refused_draft_was_sent` | Fixed | `a_file_that_an_earlier_life_sent_is_not_called_refused` | The app asks the gateway that has its roster. With that out of reach, [the limit](../docs/limits.md#backups-and-devices) holds, and a refusal says that the file may have gone. |
 | `resubmitted_emergency_unlisted` | Fixed | `an_emergency_that_was_handed_in_again_is_reported_once_it_has_left_for_a_relay` | [Its own file](bugs/resubmitted_emergency_unlisted.md) has the cause. |
 | `evacuees_emergency_unlisted` | Fixed | `an_emergency_for_a_cut_off_shelter_is_reported_though_another_shares_the_mailbox` | [Its own file](bugs/evacuees_emergency_unlisted.md) has the cause. |
@@ -64,14 +66,14 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `shared_channel_key_is_public` | Fixed | `a_strangers_frames_are_turned_away_on_a_shared_channel` | [Its own file](shared-channel-keys.md) has the cure. |
 | `strangers_link_begins_a_call` | Fixed | `phones/visits.test.js` | [Its own file](bugs/strangers_link_begins_a_call.md) has the cause. |
 | `false_version_gets_the_call` | Excepted | | It takes a false hotspot, and the dialog warns that the gateway can read the call. |
-| `host_reads_foreign_walk_up_identity` | Open | `known_issue_a_hosts_page_cannot_read_a_walk_up_identity_from_another_region` | A host that alters its page's code can take a walk-up identity from another region that serves the same address. No page can hide its storage from its own origin, and a false hotspot can serve any port. |
+| `host_reads_foreign_walk_up_identity` | Limit in 0.7.0 | | A host that alters its page's code can take a walk-up identity from another region that serves the same address. No page can hide its storage from its own origin, and a false hotspot can serve any port. |
 | `captured_node_sounds_old_alert` | Excepted | | It takes a captured node, and the app says that the alert may have expired. |
 | `captured_node_holds_call_or_mail` | Excepted | | It takes a captured node, which can drop whatever it holds. |
 | `gossip_widens_once_a_flood_of_keys_is_forgotten` | Fixed | `gossip_widens_once_a_flood_of_keys_is_forgotten` | [Its own file](bugs/uncovered_evacuees.md) has the cause. |
-| `short_junk_delays_new_keys` | Open | `known_issue_short_junk_from_new_keys_holds_up_no_newcomers_emergency` | A flood of short junk emergencies delays real ones from new keys at the same gateway. It took 43 s behind 599. A node would see the same bytes from as many real newcomers. |
-| `removed_member_returns` | Open | `known_issue_a_removed_member_cannot_return_through_someone_whom_he_adds_meanwhile` | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. No fix was tried, as an honest addition that crosses the removal looks the same. |
-| `blocked_member_probes_blocker` | Open | `known_issue_a_blocked_member_cannot_learn_that_his_blocker_took_a_change` | A blocked member with a changed app can learn whether his blocker took his change to a group. A second reader, which is a model, failed to refute [the proof](bugs/blocked_member_probes_blocker.md). |
-| `blocked_senders_emergency_shown` | Open | `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away` | An emergency that was written during a block, and first arrives after it, is shown with a label. |
+| `short_junk_delays_new_keys` | Limit in 0.7.0 | `a_newcomers_emergency_waits_no_longer_than_the_short_ones_from_new_keys_before_it` | A flood of short junk emergencies delays real ones from new keys at the same gateway. It took 43 s behind 599. A node would see the same bytes from as many real newcomers. |
+| `removed_member_returns` | Limit in 0.7.0 | `a_removed_member_returns_through_someone_whom_he_adds_meanwhile_only_in_plain_view` | A removed member can get back into a group through an accomplice, in plain view, while one member has yet to hear of the removal. No fix was tried, as an honest addition that crosses the removal looks the same. |
+| `blocked_member_probes_blocker` | Limit in 0.7.0 | `a_blocked_member_learns_that_his_blocker_took_a_change_only_once_she_writes_to_the_group` | A blocked member with a changed app can learn whether his blocker took his change to a group. A second reader, which is a model, failed to refute [the proof](bugs/blocked_member_probes_blocker.md). |
+| `blocked_senders_emergency_shown` | Limit in 0.7.0 | | An emergency that was written during a block, and first arrives after it, is shown with a label. |
 | `no_forward_secrecy_for_calls_or_early_texts` | Excepted | | It takes a stolen key, and forward secrecy is promised for neither. |
 | `first_backup_adopts_thiefs_key` | Fixed | `bare_key_adopts_thiefs_key` | [Its own file](bugs/bare_key_adopts_thiefs_key.md) has the cause. |
 | `dropped_desk_listed_again` | Limit | | Release 0.3.0 kept no record of the removal, and `sign` says that the dispatcher is new. |
@@ -83,10 +85,10 @@ Writing a test was no attempt at a fix. Several tests of clocks and restores ask
 | `own_videos_block_each_other` | Fixed | `own_videos_block_each_other` | [Its own file](bugs/own_videos_block_each_other.md) has the cause. |
 | `flapping_links_multiply_backlog` | Not reproduced | `links_that_keep_flapping_do_not_multiply_a_backlog` | A ladder of 8 nodes at 64 kbit/s had 3,000 texts, and all 10 links flapped for 15 minutes. It held at most 5,183 bundles. The run on 750 processes was not repeated. |
 | `bulk_never_reaches_radio` | Fixed | `a_large_file_passes_to_the_radio_of_a_store_that_has_no_room_for_texts` | [Its own file](bugs/bulk_never_reaches_radio.md) has the cause. |
-| `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Open | `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
+| `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | Fixed in 0.7.0 | `a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` | A file that is nearly as large as its recipient's gateway's store arrives only while they are attached and the node before is up. |
 | `store_full_of_absent_mail` | No bug | | A full node refuses new mail and says so, as the only other choice is to drop saved mail. |
 | `repair_circles_three_gateways` | Open | `known_issue_mail_that_waits_for_duty_does_not_go_round_its_gateways` | Mail that waits for duty can pass among a channel's gateways every 15 s, which costs writes and no air. |
-| `only_device_steps_back` | Open | `known_issue_a_phone_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten` | It is [fixed for laptops](bugs/steps_back_for_forgotten_life.md). A browser has nothing that marks its machine and that a copy would lack. |
+| `only_device_steps_back` | Limit in 0.7.0 | `an_app_that_steps_back_for_a_life_that_it_has_forgotten_says_so_and_loses_no_mail` | It is [fixed for laptops](bugs/steps_back_for_forgotten_life.md). A browser has nothing that marks its machine and that a copy would lack. |
 | `same_site_empties_every_worker` | Open | `same_site_empties_every_worker` | If an upload of the same site stops with no whole copy of its service worker, a prepared phone that looks then can't open with no internet. A second reader, which is a model, failed to refute [the proof](bugs/same_site_empties_both_workers.md). |
 | `chromium_drops_worker_on_full_disk` | Limit | | The browser runs none of the product's code. Its expected failure was not put back. |
 | `a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Open | `known_issue_a_newer_tab_gets_the_app_from_one_that_is_suspended_untold` | Outside Chromium, **Use it here** can't take over from a suspended tab, which must be closed by hand. |
