@@ -44,7 +44,7 @@ export function showPlotDialog(key) {
 
 export class Plot {
   look = "";
-  #canvas = el("canvas", { role: "img" });
+  #canvas = el("canvas", { role: "img", ariaLabel: t("Plot") });
   #legend = el("p", { className: "legend" });
   #tools = el("div", { className: "tools" });
   element = el("div", { className: "plot" }, this.#canvas, this.#tools, this.#legend);
