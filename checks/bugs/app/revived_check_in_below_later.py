@@ -8,7 +8,7 @@ from apart import at, open_at, site, start
 from apps import app, friends, lines
 from listings import received
 from regions import region
-from rig import CONTROL, finish, kill
+from rig import CONTROL, finish, kill, until
 
 region(site("hall", 0))
 ana, ben = friends("hall", "hall")
@@ -20,8 +20,7 @@ hall = start("hall", 0)
 phone = open_at(0, "ana")
 time.sleep(2)
 kill(phone), open_at(0, "ben")
-time.sleep(2)
-assert len(received("ben", "ana")) == 1
+assert until(lambda: len(received("ben", "ana")) == 1, 30)
 kill(hall)
 if not CONTROL:
     app("ana", "cancel", second)
