@@ -14,3 +14,17 @@ A restored app learns of the messages that its backup lacks from the *pages* of 
 We thought of putting each trace in its text's record. That is the fewest bytes, but a text that has left by IP has no copy at the mirror, and what a restored app concludes from a later page would have had to be designed again. We also thought of never letting a list go. Keys are free, so a stranger could then stop all saving for good.
 
 The price is one small write at the mirror for a text that leaves by IP and is not settled within 20 ms, and that wait in its "saved". A gateway that has no mirror has no second place for a list, and [the app says so](../../docs/limits.md#backups-and-devices).
+
+## An emergency's page
+
+An emergency was at first called saved whatever became of its page, and such pages had a pool of their own: 72 MiB, and a third of the quota. Four keys that stay attached can fill that with false pages, as a node can't read them. The true page was then dropped in silence.
+
+| option | why not, or why |
+| --- | --- |
+| Put the emergency off, as a text is | A stranger could then hold up every emergency |
+| Let the page push out the longest silent resident's | A node can't tell a false page from the only trace of an expired emergency |
+| Mail the page to its owner | Her app is attached, and would take that mail at once |
+| Hold a refused page with its session until an emergency follows | It spares a wait for the word "saved", but 131,072 sessions could hold 256 MiB |
+| A stored emergency brings room for its sender's first two pages | Built, in `apps/listing.rs`. Each 4 KiB of that room costs a flooder a key and a stored emergency |
+
+The emergency is stored and sent at once. If its page was refused, the app is asked for all again within 2 s, and only then hears "saved". That room has a limit too, and past it the emergency travels and is not called saved, which is true. Both tests, in `tests/node/mirrors/lists.rs` of the node's core, failed before.

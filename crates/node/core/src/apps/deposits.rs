@@ -2,21 +2,19 @@
 //! learns from them whom it has forgotten, so they are mailed to one that takes the identity over at another node.
 //!
 //! An app leaves them again each time. The *pages* of its list of unconfirmed messages are all that tells a restored app of
-//! those, so no text is saved until they are written, and none is forgotten. The loss of any other piece costs only time.
+//! those, so no message is called saved until they are written, and none is forgotten. The loss of any other piece costs only time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, ToApp, URGENT_PAGES, list_page};
-use harbor_bundle::{Instant, Kind};
+use harbor_bundle::Instant;
+use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, URGENT_PAGES, list_page};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key, Mark, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{AppId, Apps};
-use crate::context::Context;
 use crate::custody::Sender;
 use crate::custody::record::{DEPOSIT_V1, DEPOSIT_V2};
 
@@ -25,9 +23,14 @@ use crate::custody::record::{DEPOSIT_V1, DEPOSIT_V2};
 const MOST_BYTES: [usize; 2] = [48 << 20, 64 << 20];
 /// The same for pages on disk, as parts of the quota. One resident's may take the first.
 const LIST_DIVISORS: [u64; 2] = [8, 4];
-/// An emergency is saved whatever becomes of its page. So such pages have room up to this much memory, and this part of the quota.
+/// Pages for emergencies have room up to this much memory, and this part of the quota.
 const URGENT_BYTES: usize = 72 << 20;
 const URGENT_DIVISOR: u64 = 3;
+/// Beyond those, a stored emergency brings its sender room for her first so many pages, of so many bytes. Each holds 16 emergencies.
+const EARNED_PAGES: u16 = 2;
+const EARNED_PAGE_BYTES: usize = 2 << 10;
+/// On disk such a page is like more of the emergency. In memory they have room up to here, for over 14,000 senders.
+const EARNED_BYTES: usize = 104 << 20;
 /// Past the first a resident's oldest other pieces go, and past the second their list takes no more. It holds a full outbox's.
 const MOST_BYTES_EACH: [usize; 2] = [2 * LARGEST_DEPOSIT_BYTES, 24 << 20];
 /// What a piece costs in the tables.
@@ -39,6 +42,14 @@ const SHRUNK_WAIT: Duration = Duration::from_secs(5);
 
 /// Whose it is, and its number.
 pub type Page = (Sender, u16);
+
+#[derive(Clone, Copy)]
+pub struct Depositor {
+    pub resident: Sender,
+    pub home: NodeId,
+    /// An emergency of hers is stored here.
+    pub has_emergency: bool,
+}
 
 #[derive(Default)]
 pub struct Deposits {
@@ -115,6 +126,12 @@ fn cost(sealed: &[u8]) -> usize {
     PIECE_BYTES + sealed.len()
 }
 
+/// Whether this is a page that a stored emergency brings room for.
+fn is_earnable(sealed: &[u8]) -> bool {
+    let first_pages = URGENT_PAGES.start..URGENT_PAGES.start + EARNED_PAGES;
+    sealed.len() <= EARNED_PAGE_BYTES && list_page(sealed).is_some_and(|it| first_pages.contains(&it))
+}
+
 fn encode(id: DepositId, home: Option<NodeId>, sealed: &[u8]) -> Vec<u8> {
     let Some(home) = home else { return [&[DEPOSIT_V1], &id.0[..], sealed].concat() };
     let start = postcard::to_extend(&(id.0, home), vec![DEPOSIT_V2]).expect("a header always encodes");
@@ -140,7 +157,7 @@ impl Deposits {
     pub fn set_quota<D: Disk>(&mut self, store: &mut Store<D>, [before, after]: [u64; 2]) {
         self.quota_bytes = after;
         for id in Vec::from_iter(self.ids().filter(|_| after > before)) {
-            self.write(store, id);
+            self.write(store, id, false);
         }
     }
 
@@ -207,7 +224,10 @@ impl Deposits {
         if self.pieces.contains_key(&id) {
             return true;
         }
-        if self.bytes + cost(sealed) > MOST_BYTES[usize::from(page.is_some())]
+        // That log may have had her emergency.
+        let most_bytes =
+            if is_earnable(sealed) { EARNED_BYTES } else { MOST_BYTES[usize::from(page.is_some())] };
+        if self.bytes + cost(sealed) > most_bytes
             || self.held.get(&resident).is_some_and(|roster| !roster.has_room(sealed))
         {
             return page.is_none();
@@ -215,7 +235,7 @@ impl Deposits {
         self.list(id, home, sealed, None, false);
         self.note_new(id, page);
         self.changes.extend(page.map(|_| id));
-        self.write(store, id);
+        self.write(store, id, true);
         true
     }
 
@@ -223,15 +243,19 @@ impl Deposits {
     pub fn add<D: Disk>(
         &mut self,
         store: &mut Store<D>,
-        (resident, home): (Sender, NodeId),
+        Depositor { resident, home, has_emergency }: Depositor,
         sealed: &[u8],
         replaces: bool,
     ) -> bool {
         let (id, page) = (DepositId::of(resident, sealed), list_page(sealed));
         let last = page.and_then(|number| self.latest((resident, number)));
         let last_bytes = last.map_or(0, |last| self.pieces[&last].sealed.len());
-        let is_urgent = page.is_some_and(|number| URGENT_PAGES.contains(&number));
-        let is_full = self.bytes + cost(sealed) > if is_urgent { URGENT_BYTES } else { MOST_BYTES[1] }
+        let most_bytes = match page {
+            Some(_) if has_emergency && is_earnable(sealed) => EARNED_BYTES,
+            Some(number) if URGENT_PAGES.contains(&number) => URGENT_BYTES,
+            _ => MOST_BYTES[1],
+        };
+        let is_full = self.bytes + cost(sealed) > most_bytes
             || page.is_some() && self.held.get(&resident).is_some_and(|roster| !roster.has_room(sealed));
         if sealed.len() > LARGEST_DEPOSIT_BYTES || is_full && (last.is_none() || sealed.len() > last_bytes) {
             return page.is_none();
@@ -263,12 +287,12 @@ impl Deposits {
         if record.is_some() && sealed.len() < last_bytes {
             self.shrunk.push(id);
         } else {
-            self.write(store, id);
+            self.write(store, id, has_emergency);
         }
         true
     }
 
-    /// Writes what has changed of a resident's list, before her message. False if some of it has no room.
+    /// Writes what has changed of a resident's list, for a message of hers. False if some of it has no room.
     pub fn write_list<D: Disk>(
         &mut self,
         store: &mut Store<D>,
@@ -280,7 +304,7 @@ impl Deposits {
             self.held.get(&resident).and_then(|it| it.unwritten.range(first..).next())
             && (!is_emergency || URGENT_PAGES.contains(&number))
         {
-            if !self.write(store, id) {
+            if !self.write(store, id, is_emergency) {
                 return false;
             }
         }
@@ -293,7 +317,7 @@ impl Deposits {
     }
 
     /// True if it is written, now or already.
-    fn write<D: Disk>(&mut self, store: &mut Store<D>, id: DepositId) -> bool {
+    fn write<D: Disk>(&mut self, store: &mut Store<D>, id: DepositId, has_emergency: bool) -> bool {
         let Some((piece, roster)) = self.pieces.get_mut(&id).zip(self.held.get_mut(&Sender(id.0))) else {
             return true;
         };
@@ -306,6 +330,7 @@ impl Deposits {
         let fits =
             |bytes: u64, divisor| after <= before || bytes - before + after <= self.quota_bytes / divisor;
         let has_room = match page {
+            Some(_) if has_emergency && is_earnable(&piece.sealed) => true,
             Some(number) if URGENT_PAGES.contains(&number) => fits(*disk_bytes, URGENT_DIVISOR),
             Some(_) => fits(*disk_bytes, LIST_DIVISORS[1]) && fits(roster.list_disk_bytes, LIST_DIVISORS[0]),
             None => fits(*disk_bytes, QUOTA_DIVISOR),
@@ -333,7 +358,7 @@ impl Deposits {
             && (store.mark() != self.last_mark || *self.write_by.get_or_insert(now + SHRUNK_WAIT) <= now)
         {
             self.write_by = None;
-            std::mem::take(&mut self.shrunk).into_iter().for_each(|id| _ = self.write(store, id));
+            std::mem::take(&mut self.shrunk).into_iter().for_each(|id| _ = self.write(store, id, false));
         }
         self.last_mark = store.mark();
     }
@@ -439,40 +464,6 @@ impl Deposits {
     }
 }
 
-impl Apps {
-    /// They go before any mail, which the app may need them for.
-    pub(super) fn hand_back(&mut self, app: AppId) {
-        for (_, sealed) in
-            self.sessions.resident(app).map(|resident| self.deposits.of(resident)).unwrap_or_default()
-        {
-            self.tell(app, ToApp::Deposit(sealed));
-        }
-    }
-
-    pub(super) fn deposit<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        app: AppId,
-        sealed: &[u8],
-        replaces: bool,
-    ) {
-        self.make_room_for_deposits(cx);
-        let Some(session) = self.sessions.get_mut(app) else { return };
-        let whose = (session.resident, session.mailbox.home);
-        session.lacks_page |= !self.deposits.add(cx.custody.store_mut(), whose, sealed, replaces);
-    }
-
-    /// Whether a message of this app's may be called saved, as its list is on the way to the disk. An emergency always may.
-    pub(super) fn has_listed<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, kind: Kind) -> bool {
-        let Some(session) = self.sessions.get(app) else { return false };
-        let is_emergency = kind == Kind::Emergency;
-        matches!(kind, Kind::Receipt | Kind::UrgentReceipt)
-            || self.deposits.write_list(cx.custody.store_mut(), session.resident, is_emergency)
-                && !session.lacks_page
-            || is_emergency
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use harbor_bundle::app::list_header;
@@ -481,6 +472,10 @@ mod tests {
     use super::*;
 
     const HOME: NodeId = NodeId(0);
+
+    fn by(resident: Sender) -> Depositor {
+        Depositor { resident, home: HOME, has_emergency: false }
+    }
 
     fn pieces(deposits: &Deposits, resident: Sender) -> Vec<Bytes> {
         deposits.of(resident).into_iter().map(|it| it.1).collect()
@@ -491,15 +486,28 @@ mod tests {
         let config = Config { quota_bytes: 1 << 20, seed: 1 };
         let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
         let (mut deposits, key) = (Deposits::new(1 << 20), |number: u64| Sender(number.to_be_bytes()));
-        (100..200).for_each(|fill| _ = deposits.add(&mut store, (key(0), HOME), &[fill; 9000], false));
+        (100..200).for_each(|fill| _ = deposits.add(&mut store, by(key(0)), &[fill; 9000], false));
         assert!((MOST_BYTES_EACH[0] / 2..=MOST_BYTES_EACH[0]).contains(&deposits.bytes));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
         (1..600_000).for_each(|number| {
             let sealed = vec![0; [0, LARGEST_DEPOSIT_BYTES + 1][number as usize % 2]];
-            deposits.add(&mut store, (key(number), HOME), &sealed, true);
+            deposits.add(&mut store, by(key(number)), &sealed, true);
         });
         assert!(deposits.bytes <= MOST_BYTES[1] && deposits.surplus() == Some((key(0), Some(HOME))));
         assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
+    }
+
+    #[test]
+    fn the_room_that_emergencies_bring_has_its_limit_too() {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let mut deposits = Deposits::new(1 << 20);
+        let page = [&list_header(URGENT_PAGES.start)[..], &[0; EARNED_PAGE_BYTES - 3]].concat();
+        let kept = (0..50_000_u64).filter(|number| {
+            let whose = Depositor { has_emergency: true, ..by(Sender(number.to_be_bytes())) };
+            deposits.add(&mut store, whose, &page, false)
+        });
+        assert_eq!(kept.count(), EARNED_BYTES / cost(&page));
     }
 
     #[test]
@@ -515,7 +523,7 @@ mod tests {
             (page(0, 1), false),
             (vec![1, 1], true),
         ] {
-            deposits.add(&mut store, (resident, HOME), &sealed, replaces);
+            deposits.add(&mut store, by(resident), &sealed, replaces);
         }
         assert_eq!(pieces(&deposits, resident), [vec![1, 1], page(0, 1), page(1, 0)]);
     }
@@ -527,7 +535,7 @@ mod tests {
         let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
         let mut step = |store: &mut Store<_>, at, bytes: Option<usize>| {
             let page = bytes.map(|bytes| [&list_header(0)[..], &vec![7; bytes]].concat());
-            page.inspect(|page| _ = deposits.add(store, (resident, HOME), page, false));
+            page.inspect(|page| _ = deposits.add(store, by(resident), page, false));
             deposits.drive(Instant::ZERO + at, store);
             store.stats().live_bytes
         };
@@ -547,7 +555,7 @@ mod tests {
         let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
         let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
         for page in 0..30_000 {
-            deposits.add(&mut store, (resident, HOME), &[&list_header(page)[..], &[0; 1700]].concat(), false);
+            deposits.add(&mut store, by(resident), &[&list_header(page)[..], &[0; 1700]].concat(), false);
             assert!(
                 page != 200_000_u32.div_ceil(16) as u16 || deposits.pieces.len() == usize::from(page) + 1
             );
@@ -564,7 +572,7 @@ mod tests {
         assert!(deposits.replay(store.put(SAMPLE).unwrap(), SAMPLE));
         assert_eq!(pieces(&deposits, resident), [&b"sealed bytes"[..]]);
         let mark = store.mark();
-        deposits.add(&mut store, (resident, HOME), b"sealed bytes", true);
+        deposits.add(&mut store, by(resident), b"sealed bytes", true);
         assert!(store.mark() == mark);
     }
 }

@@ -1,7 +1,7 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`requests`, `pacing`, `admission`) or has `standing_leave`, and hands its message over
-//! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`, and get their place from `order`. At the far end, `mailbox` works out whose a bundle may be,
+//! (`submission`, within its `shares`), which is `postponed` if there is no room, and called saved only with its `listing`. Texts for a busy radio wait in `trains`, and get their place from `order`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps, also as `previews` of what has no room.
 //! What is taken on an `unproven` word is kept for any other claimant.
 //! A receipt that was `foreseen` releases its messages. `calls` finds a desk for a call, and another if that fails.
@@ -17,6 +17,7 @@ mod deposits;
 mod desks;
 mod digests;
 mod foreseen;
+mod listing;
 mod mailbox;
 mod mailed_deposits;
 mod order;

@@ -145,6 +145,12 @@ impl Postponed {
         self.next_look
     }
 
+    /// The app is asked to submit all again once there is room for this.
+    pub(super) fn await_room(&mut self, now: Instant, app: AppId, need: Need) {
+        self.next_look.get_or_insert(now + LOOK_FOR_ROOM_EVERY);
+        self.apps.entry(app).or_default().add(need);
+    }
+
     pub(super) fn forget(&mut self, app: AppId) {
         self.apps.remove(&app);
     }
@@ -168,8 +174,7 @@ impl Apps {
         mut bundle: Bundle,
         again: bool,
     ) -> bool {
-        self.postponed.next_look.get_or_insert(cx.now + LOOK_FOR_ROOM_EVERY);
-        self.postponed.apps.entry(app).or_default().add(need);
+        self.postponed.await_room(cx.now, app, need);
         self.preview(cx, id, &bundle);
         let journey =
             Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes: need.bytes as u32 };
@@ -231,7 +236,7 @@ impl Apps {
             }
             if is_recalled {
                 (unsaved.needs, unsaved.has_more) = (Vec::new(), false);
-                self.sessions.get_mut(app).into_iter().for_each(|session| session.lacks_page = false);
+                self.sessions.get_mut(app).into_iter().for_each(|session| session.listing.note_recall());
                 self.tell(app, ToApp::Resubmit);
             }
             if !unsaved.needs.is_empty() || !unsaved.passes.is_empty() {

@@ -14,6 +14,7 @@ use super::AppId;
 use super::Apps;
 use super::admission::Leaves;
 use super::delivery::Window;
+use super::listing::Listing;
 use crate::AppConnection;
 use crate::context::Context;
 use crate::custody::{Ack, Custody, Sender};
@@ -48,8 +49,7 @@ pub struct Session {
     pub came_from: Option<NodeId>,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
-    /// A page of its list has found no room, so its texts are put off until it is asked to submit all again.
-    pub lacks_page: bool,
+    pub listing: Listing,
     pub leaves: Leaves,
     pub window: Window,
 }
@@ -136,7 +136,7 @@ impl Apps {
                 .then(|| attach.previous.unwrap_or(attach.home))
                 .filter(|node| !node.is_abroad()),
             resubmitted: FxHashSet::default(),
-            lacks_page: false,
+            listing: Listing::default(),
             leaves: Leaves::default(),
             window: Window::default(),
         };

@@ -204,3 +204,62 @@ fn a_full_gateway_keeps_the_list_of_one_who_is_restored_elsewhere_until_it_can_m
         assert_eq!(rig.tally(0, "deposits_mailed"), 1);
     }
 }
+
+/// Residents who stay attached fill all the room that lists of emergencies have, in memory and on disk.
+fn flood_with_false_lists(rig: &mut Rig) {
+    for _ in 0..4 {
+        let flooder = rig.resident(0);
+        let sizes = [vec![96_000; 260], vec![2000; 50], vec![100; 10]].concat();
+        for (number, bytes) in URGENT_PAGES.zip(sizes) {
+            rig.say(flooder, ToNode::Deposit { sealed: page(number, 1, bytes), replaces: false });
+        }
+        rig.run_s(1);
+    }
+}
+
+/// Runs until the emergency is called saved, or for a minute. As an app does, it submits all again whenever it is asked to.
+fn is_saved_in_the_end(rig: &mut Rig, app: usize, list: &Bytes, plea: &Envelope) -> bool {
+    for _ in 0..600 {
+        if rig.apps[app].has_saved(plea) {
+            return true;
+        }
+        if rig.apps[app].heard.extract_if(.., |it| *it == ToApp::Resubmit).count() > 0 {
+            rig.say(app, ToNode::Deposit { sealed: list.clone(), replaces: false });
+            rig.submit(app, plea, None, true);
+        }
+        rig.run_ms(100);
+    }
+    false
+}
+
+#[test]
+fn a_flood_of_false_lists_leaves_an_emergency_the_room_for_its_page() {
+    for quota_mib in [1, 1024] {
+        let mut rig = Rig::line(&[quota_mib]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        flood_with_false_lists(&mut rig);
+        let list = page(URGENT_PAGES.start, 1, 1700);
+        let plea = post_listed(&mut rig, [ann, bob], Kind::Emergency, &list);
+        rig.run_ms(100);
+        assert!(rig.apps[bob].deliveries().iter().any(|it| it.envelope == plea), "it waits for no page");
+        assert!(is_saved_in_the_end(&mut rig, ann, &list, &plea), "{quota_mib}");
+        rig.restart(0);
+        rig.attach(ann, 0);
+        assert!(rig.apps[ann].heard.contains(&ToApp::Deposit(list)), "{quota_mib}");
+    }
+}
+
+#[test]
+fn an_emergency_whose_page_has_no_room_even_so_is_kept_but_not_called_saved() {
+    for quota_mib in [1, 1024] {
+        let mut rig = Rig::line(&[quota_mib]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.detach(bob);
+        flood_with_false_lists(&mut rig);
+        let list = page(URGENT_PAGES.start, 1, 8000);
+        let plea = post_listed(&mut rig, [ann, bob], Kind::Emergency, &list);
+        assert!(!is_saved_in_the_end(&mut rig, ann, &list, &plea), "{quota_mib}");
+        assert!(is_saved_in_the_end(&mut rig, ann, &page(URGENT_PAGES.start, 2, 200), &plea), "{quota_mib}");
+        assert_eq!(rig.tally(0, "submitted"), 1);
+    }
+}
