@@ -3,9 +3,9 @@ Right: her app shows each in turn. (Control: she stays at home.)"""
 
 import json
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, run, start, take_plan, treaty
+from counties import Wifi, run, start, treaty
 from regions import gateway, region
 from rig import CONTROL, finish, harbor, until
 
@@ -21,7 +21,7 @@ def has(words, state):
 region(gateway("quay", BAY), name="bay"), region(gateway("depot", HILL), name="hill")
 harbor("region", "alerter", "bay.toml", "Bay dispatch", resident("bea", "quay", "bay"))
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), resident("ana", "quay", "bay")
 start("quay", BAY, "bay"), start("depot", HILL, "hill")
 wifi, _ = Wifi("ana", BAY), Wifi("bea", BAY)
 run("ana")

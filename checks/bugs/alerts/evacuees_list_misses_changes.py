@@ -4,9 +4,9 @@ after each. Right: it has the latest words each time. (Control: she stays at hom
 import json
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, run, start, take_plan, treaty
+from counties import Wifi, run, start, treaty
 from regions import gateway, region
 from rig import CONTROL, finish, harbor, stop, until
 
@@ -20,7 +20,7 @@ def texts():
 region(gateway("quay", BAY), name="bay"), region(gateway("depot", HILL), name="hill")
 harbor("region", "alerter", "bay.toml", "Bay dispatch", resident("bea", "quay", "bay"))
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), resident("ana", "quay", "bay")
 start("quay", BAY, "bay"), start("depot", HILL, "hill")
 wifi, _ = Wifi("ana", BAY), Wifi("bea", BAY)
 ana = run("ana")

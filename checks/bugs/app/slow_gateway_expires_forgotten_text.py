@@ -6,12 +6,12 @@ import time
 from apps import PASSPHRASE, app, friends, lines, page, send
 from clocks import wrong_clock
 from nodes import node, node_counts
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, link, region
 from rig import CONTROL, finish, spawn, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-wifi = Wifi("hall", 0)
+wifi = AccessPoint("hall", 0)
 spawn("hall", "node", "cove/nodes/hall/node.toml", env=wrong_clock("+0d" if CONTROL else "-4d")), node("quay")
 assert until(lambda: node_counts(0).get("reachable_nodes") == 2, 30)
 friends("hall", "hall")

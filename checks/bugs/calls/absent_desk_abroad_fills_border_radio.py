@@ -4,9 +4,9 @@ Bea takes, answers and closes each call. Right: Ana's text to Hal in Hill crosse
 import re
 import time
 
-from apps import app, lines, resident, send
+from apps import app, lines, resident, send, take_plan
 from commands import status
-from counties import Wifi, appoint, operator, run, start, take_plan, treat
+from counties import Wifi, appoint, operator, run, start, treat
 from nodes import node_counts
 from radios import Air
 from regions import channel, gateway, modem, region
@@ -23,7 +23,7 @@ appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
 treat("bay", "hill", "--share", "bay", "depot"), treat("hill", "bay")
 text = open("hill.toml").read()
 open("hill.toml", "w").write(re.sub(r'(device|tcp) = ".*"', f'tcp = "{AIR}"', text))
-operator("hill", "sign"), treat("bay", "hill"), take_plan("bay", "bea", "bob")
+operator("hill", "sign"), treat("bay", "hill"), take_plan("bea", "bob", of="bay")
 ana, hal = resident("ana", "quay", "bay"), resident("hal", "depot", "hill")
 app("ana", "add", hal), app("hal", "add", ana)
 for who in CALLERS:

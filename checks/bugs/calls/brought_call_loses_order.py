@@ -4,9 +4,9 @@ the call there, and his colleague Ida then starts her app. Right: both read her 
 
 import time
 
-from apps import app, resident
+from apps import app, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
@@ -23,7 +23,7 @@ WORDS = [
 region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill"), appoint("ida", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("hill", "hal", "ida"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
+take_plan("hal", "ida", of="hill"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
 wifi, _, _ = Wifi("ana", 1 if CONTROL else None), Wifi("hal", 1), Wifi("ida", 1)
 run("hal"), run("ana")
 if CONTROL:

@@ -3,8 +3,8 @@ command says so, and exits with 0. It times out with no word of Hill, and her ow
 
 import json
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, run, start, treaty
 from desks import stages
 from listings import calls
 from regions import gateway, region
@@ -13,7 +13,7 @@ from rig import CONTROL, finish, spawn, until
 region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("hill", "hal"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
+take_plan("hal", of="hill"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
 wifi, _ = Wifi("ana", 1 if CONTROL else None), Wifi("hal", 1)
 run("hal"), run("ana")
 command = spawn(

@@ -3,15 +3,16 @@ Hal's app shows it. His colleague Ida starts hers afterwards, and must read her 
 
 import time
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, county, run, start, treaty
 from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill"), appoint("ida", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("hill", "hal"), take_plan("hill", "ida"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
+take_plan("hal", of="hill"), take_plan("ida", of="hill")
+resident("ana", "quay", "bay"), start("depot", 1, "hill")
 wifi, _ = Wifi("ana"), Wifi("hal", 1)
 run("hal")
 if CONTROL:

@@ -4,9 +4,9 @@ abroad, and one that nobody touches goes on after a minute. (CONTROL: Bea's app 
 
 import time
 
-from apps import app, resident
+from apps import app, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from desks import stages
 from listings import calls
 from regions import gateway, link, region
@@ -20,7 +20,7 @@ WORDS = "My father is still in the house"
 )
 appoint("bea", "cape", "bay"), appoint("bob", "quay", "bay")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "cape", "bay")
+take_plan("bea", "bob", of="bay"), resident("ana", "cape", "bay")
 start("quay", 0, "bay"), start("cape", 1, "bay"), start("depot", 2, "hill")
 Wifi("bob", 0), Wifi("bea", 2), run("bob")
 wifi, bea = Wifi("ana"), run("bea")

@@ -3,9 +3,9 @@ that it printed. Right: her call is cancelled, or the command fails, and Ben get
 
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from listings import texts
 from regions import gateway, region
 from rig import CONTROL, finish, until
@@ -15,7 +15,7 @@ WORDS = "Bring the insulin to the depot"
 region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), take_plan("hill", "hal"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), take_plan("hal", of="hill"), resident("ana", "quay", "bay")
 start("quay", 0, "bay"), start("depot", 1, "hill")
 app("ana", "add", resident("ben", "quay", "bay")), app("ben", "add", app("ana", "card").stdout.strip())
 Wifi("ben", 0 if CONTROL else 1), Wifi("ana", 0 if CONTROL else 1), run("ana")

@@ -4,10 +4,10 @@ Right: he has no open call. The call has outlived her letter, so he has it as ne
 import os
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from clocks import later_clocks
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS
 from regions import gateway, region
@@ -17,7 +17,7 @@ os.environ.update(later_clocks(0))
 region("lifetime_days = 14\n", gateway("quay", BAY), name="bay"), region(gateway("depot", HILL), name="hill")
 appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
+take_plan("bea", "bob", of="bay"), resident("ana", "quay", "bay")
 start("depot", HILL, "hill"), start("quay", BAY, "bay")
 Wifi("ana", BAY), Wifi("bob", BAY), Wifi("bea", HILL)
 pages = [run("bea"), run("ana")]

@@ -4,8 +4,8 @@ a minute, and then takes, answers and closes the calls. Right: Ana's text to Hal
 import re
 import time
 
-from apps import app, lines, resident, send
-from counties import Wifi, appoint, operator, run, start, take_plan, treat
+from apps import app, lines, resident, send, take_plan
+from counties import Wifi, appoint, operator, run, start, treat
 from radios import Air
 from regions import channel, gateway, link, modem, region
 from rig import BASE, CONTROL, finish
@@ -21,7 +21,7 @@ appoint("bea", "quay", "bay"), CONTROL or appoint("bob", "cape", "bay")
 treat("bay", "hill", "--share", "bay", "depot", "--link", "cape", "depot"), treat("hill", "bay")
 text = open("hill.toml").read()
 open("hill.toml", "w").write(re.sub(r'(device|tcp) = ".*"', f'tcp = "{AIR}"', text))
-operator("hill", "sign"), treat("bay", "hill"), take_plan("bay", "bea")
+operator("hill", "sign"), treat("bay", "hill"), take_plan("bea", of="bay")
 ana, hal = resident("ana", "quay", "bay"), resident("hal", "depot", "hill")
 app("ana", "add", hal), app("hal", "add", ana)
 for who in CALLERS:

@@ -3,9 +3,9 @@ Right: Bea, the only one on shift, gets the call with the address. She must not 
 
 import time
 
-from apps import app, lines
+from apps import app, lines, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan
+from counties import Wifi, appoint, run, start
 from desks import queue_with_holders, stages
 from evacuation import BAY, HILL, found_counties
 from rig import CONTROL, finish, stop, until
@@ -23,7 +23,7 @@ found_counties("bea"), start("quay", BAY, "bay")
 Wifi("ana", BAY), Wifi("bea", HILL), run("ana"), run("bea")
 assert until(lambda: status("bea")["gateway"] and status("ana")["gateway"], 60)
 appoint("cat", "quay", "bay"), app("ana", "--region", "bay/region.plan", "publish")
-take_plan("bay", "cat", *["bea"] * CONTROL), Wifi("cat", BAY)
+take_plan("cat", *["bea"] * CONTROL, of="bay"), Wifi("cat", BAY)
 cat = run("cat")
 time.sleep(18)
 app("ana", "call", FIRST)

@@ -3,8 +3,8 @@ Right: Cat has the call as Bea's, or not at all. It comes to her as new, and she
 
 import time
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, run, start, treaty
 from desks import queue_with_holders, stages
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, stop, until
@@ -15,7 +15,7 @@ region(gateway("quay", 0), gateway("cape", 2), link("quay", "cape"), name="bay")
 region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("bob", "quay", "bay")
 treaty("bay", "hill", "--link", "cape", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "cape", "bay")
+take_plan("bea", "bob", of="bay"), resident("ana", "cape", "bay")
 quay = start("quay", 0, "bay")
 start("cape", 2, "bay"), start("depot", 1, "hill")
 Wifi("ana", 2), Wifi("bea", 1), Wifi("bob", 0)
@@ -26,7 +26,7 @@ CONTROL or kill(quay)
 time.sleep(10), app("bea", "mark", "taken", call["id"])
 assert until(lambda: time.sleep(1) or stages("ana") == [("taken", ["bea"])], 30)
 appoint("cat", "cape", "bay"), app("ana", "--region", "bay/region.plan", "publish")
-stop(bea), take_plan("bay", "cat", "bea"), run("bea"), Wifi("cat", 2), run("cat"), time.sleep(45)
+stop(bea), take_plan("cat", "bea", of="bay"), run("bea"), Wifi("cat", 2), run("cat"), time.sleep(45)
 at_first = queue_with_holders("cat")
 is_right = at_first in ([], [(WORDS, "taken", ["bea"])])
 if not is_right:

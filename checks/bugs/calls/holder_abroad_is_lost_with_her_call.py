@@ -3,9 +3,9 @@ The operator gives Bea a new card, and she and Bob start their apps in Bay, whos
 
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, operator, run, start, take_plan
+from counties import Wifi, operator, run, start
 from desks import queue, stages
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, harbor, kill, until
@@ -20,7 +20,7 @@ app("bea", "mark", "taken", call["id"])
 assert until(lambda: time.sleep(1) or stages("ana")[0][0] == "taken", 30)
 time.sleep(5), kill(*pages)
 harbor("region", "desk", "bay.toml", "bea", resident("spare", "quay", "bay")), operator("bay", "sign")
-app("operator", "--region", "bay/region.plan", "publish"), take_plan("bay", "bob", "spare")
+app("operator", "--region", "bay/region.plan", "publish"), take_plan("bob", "spare", of="bay")
 Wifi("spare", BAY), run("bob"), run("spare")
 finish(
     until(lambda: time.sleep(2) or queue("bob") == [(WORDS, "shown")], 100),

@@ -3,8 +3,8 @@ Right: each finds out, or is at least told that another desk may have it. Both s
 
 import time
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, county, run, start, treaty
 from desks import queue_with_holders
 from listings import calls
 from rig import CONTROL, finish, until
@@ -12,7 +12,7 @@ from rig import CONTROL, finish, until
 county("bay", "quay", 0), county("hill", "depot", 1)
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), take_plan("hill", "hal"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), take_plan("hal", of="hill"), resident("ana", "quay", "bay")
 start("quay", 0, "bay"), start("depot", 1, "hill")
 Wifi("bea", 0), Wifi("hal", 1), run("bea"), run("hal")
 wifi = Wifi("ana")

@@ -4,10 +4,10 @@ Right: Bob learns of the close. Needs libfaketime. (CONTROL: it is back after tw
 import os
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from clocks import later_clocks
 from commands import status
-from counties import Reach, Wifi, appoint, run, start, take_plan, treaty
+from counties import Reach, Wifi, appoint, run, start, treaty
 from desks import queue
 from evacuation import WORDS
 from nodes import start_node
@@ -19,7 +19,7 @@ region(gateway("quay", 0), gateway("cape", 1), link("quay", "cape"), name="bay")
 region(gateway("depot", 2), name="hill")
 appoint("bea", "quay", "bay"), appoint("bob", "cape", "bay")
 treaty("bay", "hill", "--link", "quay", "depot", "--link", "cape", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
+take_plan("bea", "bob", of="bay"), resident("ana", "quay", "bay")
 quay = start("quay", 0, "bay", [(BASE + 3, Reach().port)])
 _, depot = start("cape", 1, "bay"), start("depot", 2, "hill")
 for who, i in ("bea", 0), ("bob", 1), ("ana", 0):

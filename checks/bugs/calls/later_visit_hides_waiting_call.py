@@ -1,9 +1,9 @@
 """Ana of Bay visits Moor, and calls for help while its Wi-Fi is down. She tries a gateway of Hill, which has a treaty with Bay, and later
 restarts her app, back on Moor's Wi-Fi. Right: the call that was kept goes to Moor's desk. (CONTROL: she doesn't try Hill's gateway.)"""
 
-from apps import app, resident
+from apps import app, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
@@ -16,7 +16,7 @@ WORDS = "Our car is in the water"
     region(gateway("mill", 2), name="moor"),
 )
 treaty("bay", "hill", "--link", "quay", "depot")
-appoint("max", "mill", "moor"), take_plan("moor", "max"), resident("ana", "quay", "bay")
+appoint("max", "mill", "moor"), take_plan("max", of="moor"), resident("ana", "quay", "bay")
 start("depot", 1, "hill"), start("mill", 2, "moor")
 wifi, _ = Wifi("ana", 2), Wifi("max", 2)
 hers, _ = run("ana"), run("max")

@@ -3,9 +3,9 @@ Right: Bea has it as Cat's, or not at all. It comes to her as new, and if she ta
 
 import time
 
-from apps import app, lines
+from apps import app, lines, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan
+from counties import Wifi, appoint, run, start
 from desks import queue_with_holders
 from evacuation import BAY, HILL, WORDS, found_counties
 from rig import CONTROL, finish, until
@@ -14,7 +14,7 @@ found_counties("bea"), start("quay", BAY, "bay")
 Wifi("ana", BAY), Wifi("bea", HILL), run("ana"), run("bea")
 assert until(lambda: status("bea")["gateway"] and status("ana")["gateway"], 60)
 appoint("cat", "quay", "bay"), app("ana", "--region", "bay/region.plan", "publish")
-take_plan("bay", "cat", *["bea"] * CONTROL), Wifi("cat", BAY), run("cat"), time.sleep(10)
+take_plan("cat", *["bea"] * CONTROL, of="bay"), Wifi("cat", BAY), run("cat"), time.sleep(10)
 app("ana", "call", WORDS)
 app("cat", "mark", "taken", lines("cat", "calls")[0]["id"]), time.sleep(30)
 at_first = queue_with_holders("bea")

@@ -3,9 +3,9 @@ Right: her open call is still listed. (CONTROL: no restart.)"""
 
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from counties import Wifi, appoint, run, start, treaty
 from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
@@ -15,7 +15,8 @@ WORDS = "My father can't breathe"
 region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("hill", "hal"), resident("ana", "quay", "bay"), start("depot", 1, "hill"), start("quay", 0, "bay")
+take_plan("hal", of="hill"), resident("ana", "quay", "bay")
+start("depot", 1, "hill"), start("quay", 0, "bay")
 wifi, _ = Wifi("ana", 1), Wifi("hal", 1)
 _, hers = run("hal"), run("ana")
 assert until(lambda: status("ana")["host"], 60)

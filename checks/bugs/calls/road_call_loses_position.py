@@ -2,16 +2,16 @@
 which has a treaty, and her call is made there. Right: Hill's desk has the position that she gave, with its age if need be. It has only Hill's gateway,
 and her own line still shows the position. (CONTROL: 5 minutes. The time passes by a clock that is set back for her first command.)"""
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from clocks import wrong_clock
-from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from counties import Wifi, appoint, county, run, start, treaty
 from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("hill", "hal"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
+take_plan("hal", of="hill"), resident("ana", "quay", "bay"), start("depot", 1, "hill")
 wifi, _ = Wifi("ana"), Wifi("hal", 1)
 earlier = wrong_clock("-5m" if CONTROL else "-15m")
 app(

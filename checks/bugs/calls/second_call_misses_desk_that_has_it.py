@@ -3,15 +3,15 @@ say that they have left. Right: Bea, who has the open call, gets those words. On
 
 import time
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, county, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, county, run, start, treaty
 from listings import calls
 from rig import CONTROL, finish, until
 
 county("bay", "quay", 0), county("hill", "depot", 1)
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), take_plan("hill", "hal"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), take_plan("hal", of="hill"), resident("ana", "quay", "bay")
 start("quay", 0, "bay"), start("depot", 1, "hill")
 Wifi("bea", 0), Wifi("hal", 1), run("bea"), run("hal")
 wifi = Wifi("ana")

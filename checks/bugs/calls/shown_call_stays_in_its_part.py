@@ -3,9 +3,9 @@ Right: the call goes on to Bob after a minute, and Bea's list shows his take. (C
 
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Reach, Wifi, appoint, run, start, take_plan, treaty
+from counties import Reach, Wifi, appoint, run, start, treaty
 from desks import queue
 from evacuation import WORDS
 from listings import calls
@@ -16,7 +16,7 @@ region(gateway("quay", 0), gateway("cape", 1), link("quay", "cape"), name="bay")
 region(gateway("depot", 2), name="hill")
 appoint("bea", "quay", "bay"), appoint("bob", "cape", "bay")
 treaty("bay", "hill", "--link", "quay", "depot", "--link", "cape", "depot")
-take_plan("bay", "bea", "bob"), resident("ana", "quay", "bay")
+take_plan("bea", "bob", of="bay"), resident("ana", "quay", "bay")
 cut = [] if CONTROL else [(BASE + 3, Reach().port)]
 start("quay", 0, "bay", cut), start("cape", 1, "bay"), start("depot", 2, "hill")
 for who, i in ("bea", 0), ("bob", 1), ("ana", 0):

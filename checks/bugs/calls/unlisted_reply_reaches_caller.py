@@ -3,9 +3,9 @@ Right: Bob's desk has every line that Ana has been told. (CONTROL: Bea stays lis
 
 import time
 
-from apps import app, lines, resident
+from apps import app, lines, resident, take_plan
 from commands import status
-from counties import Wifi, operator, run, start, take_plan
+from counties import Wifi, operator, run, start
 from evacuation import BAY, WORDS, found_counties
 from rig import CONTROL, finish, harbor, until
 
@@ -20,7 +20,7 @@ app("bea", "mark", "taken", call["id"]), time.sleep(3), wifi.join(None)
 assert until(lambda: not status("bea")["gateway"], 60)
 if not CONTROL:
     harbor("region", "desk", "bay.toml", "bea", resident("cat", "quay", "bay")), operator("bay", "sign")
-    app("ana", "--region", "bay/region.plan", "publish"), take_plan("bay", "bob"), time.sleep(20)
+    app("ana", "--region", "bay/region.plan", "publish"), take_plan("bob", of="bay"), time.sleep(20)
 app("bea", "send", "--to", call["contact"], "--until", "waiting", REPLY)
 wifi.join(BAY), time.sleep(30)
 hers = [line.get("text") for talk in lines("ana", "list") for line in lines("ana", "list", talk["key"])]

@@ -2,9 +2,9 @@
 `call --visit`. Right: that takes the network that was being visited, so its desk has her call when the Wi-Fi is back.
 (CONTROL: she has visited only the second.)"""
 
-from apps import app, resident
+from apps import app, resident, take_plan
 from commands import status
-from counties import Wifi, appoint, run, start, take_plan
+from counties import Wifi, appoint, run, start
 from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
@@ -15,7 +15,7 @@ region(gateway("quay", 0), name="bay")
 resident("ana", "quay", "bay")
 hosts = []
 for i, (of, name, desk) in enumerate([("hill", "depot", "hal"), ("moor", "mill", "max")], 1):
-    region(gateway(name, i), name=of), appoint(desk, name, of), take_plan(of, desk)
+    region(gateway(name, i), name=of), appoint(desk, name, of), take_plan(desk, of=of)
     start(name, i, of), Wifi(desk, i), run(desk)
     resident(scout := "scout" + of, "quay", "bay"), Wifi(scout, i), run(scout)
     hosts.append((until(lambda: status(scout)["detour"], 60)["network"], i, desk))

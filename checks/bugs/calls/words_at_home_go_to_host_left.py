@@ -2,8 +2,8 @@
 command. Right: it exits with 0, and only her own desk gets the words. It says "You are in hill", times out with the words "waiting", and Hill's desk is
 given them as a new call when she is next there. (CONTROL: she runs `status` at home first.)"""
 
-from apps import app, lines, resident
-from counties import Wifi, appoint, run, start, take_plan, treaty
+from apps import app, lines, resident, take_plan
+from counties import Wifi, appoint, run, start, treaty
 from listings import calls
 from regions import gateway, region
 from rig import CONTROL, finish, until
@@ -13,7 +13,7 @@ WORDS = "We are on the roof now"
 region(gateway("quay", 0), name="bay"), region(gateway("depot", 1), name="hill")
 appoint("bea", "quay", "bay"), appoint("hal", "depot", "hill")
 treaty("bay", "hill", "--link", "quay", "depot")
-take_plan("bay", "bea"), take_plan("hill", "hal"), resident("ana", "quay", "bay")
+take_plan("bea", of="bay"), take_plan("hal", of="hill"), resident("ana", "quay", "bay")
 start("quay", 0, "bay"), start("depot", 1, "hill")
 Wifi("bea", 0), Wifi("hal", 1), run("bea"), run("hal")
 wifi = Wifi("ana", 0)

@@ -6,14 +6,14 @@ import time
 from apps import app, lines, page, resident, send
 from desks import attach
 from nodes import node, node_status
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, stop, until
 
 PASSPHRASE = "four words at least\n"
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
 ana, ben = resident("ana", "quay"), resident("ben", "hall")
-wifi = Wifi("quay", 0)
+wifi = AccessPoint("quay", 0)
 node("quay")
 assert send("ana", ben, "The road is open", "saved", 30)
 hall = node("hall")

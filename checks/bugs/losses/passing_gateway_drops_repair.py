@@ -8,12 +8,12 @@ import time
 
 from apps import app, friends, lines, page
 from nodes import node, node_counts, node_status
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0), gateway("shed", 1), gateway("quay", 2), link("hall", "shed"), link("hall", "quay"))
-hall_wifi, shed_wifi, quay_wifi = Wifi("hall", 0), Wifi("shed", 1), Wifi("quay", 2)
+hall_wifi, shed_wifi, quay_wifi = AccessPoint("hall", 0), AccessPoint("shed", 1), AccessPoint("quay", 2)
 ana, ben = friends("hall", "quay")
 node("hall"), node("shed")
 quay = node("quay")

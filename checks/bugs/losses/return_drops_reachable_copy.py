@@ -7,7 +7,7 @@ import time
 from apps import app, lines, page, resident, send
 from desks import attach
 from nodes import node, node_status
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, until
 
@@ -20,7 +20,7 @@ region(
     link("ridge", "hall"),
 )
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
-wifi = Wifi("quay", 0)
+wifi = AccessPoint("quay", 0)
 node("quay")
 assert send("ana", ben, "Hello", "saved", 30)
 app("ben", "list")

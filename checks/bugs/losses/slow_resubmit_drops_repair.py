@@ -8,12 +8,12 @@ import time
 
 from apps import app, friends, lines, page
 from nodes import node, node_counts, node_status
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, link, region
 from rig import CONTROL, finish, kill, stop, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
-hall_wifi = Wifi("hall", 0)
+hall_wifi = AccessPoint("hall", 0)
 ana, ben = friends("hall", "quay")
 node("hall")
 quay = node("quay")

@@ -7,12 +7,12 @@ import time
 
 from apps import app, friends, lines, page, send
 from nodes import node
-from proxies import Wifi
+from proxies import AccessPoint
 from regions import gateway, region
 from rig import CONTROL, finish, stop, until
 
 region(gateway("quay", 0))
-wifi = Wifi("quay", 0)
+wifi = AccessPoint("quay", 0)
 ana, ben = friends("quay", "quay")
 node("quay")
 phone, _ = page("ana", 0), page("ben", 1)

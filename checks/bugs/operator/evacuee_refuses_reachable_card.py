@@ -2,8 +2,8 @@
 of Moor gives her his card. Right: she can add it, as his text and her answer do travel, or at least she is not told that no treaty carries mail
 there. (CONTROL: her app has Bay's latest plan.)"""
 
-from apps import app, lines, resident, send
-from counties import Wifi, operator, run, start, take_plan, treat
+from apps import app, lines, resident, send, take_plan
+from counties import Wifi, operator, run, start, treat
 from regions import gateway, region
 from rig import CONTROL, finish
 
@@ -16,7 +16,7 @@ treat("bay", "hill", "--link", "quay", "depot"), treat("hill", "moor", "--link",
 for of in 2 * list(COUNTIES):
     operator(of, "treaty", *[other + "/region.plan" for other in COUNTIES])
 if CONTROL:
-    take_plan("bay", "ana")
+    take_plan("ana", of="bay")
 cai = resident("cai", "mill", "moor")
 for i, (of, name) in enumerate(COUNTIES.items()):
     start(name, i, of)

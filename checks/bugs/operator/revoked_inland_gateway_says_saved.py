@@ -3,9 +3,9 @@ with its old files, and Ana's laptop joins its Wi-Fi. Right: her text to Ben is 
 
 import shutil
 
-from apps import resident, send
+from apps import resident, send, take_plan
 from commands import status
-from counties import Wifi, operator, run, start, take_plan, treat, treaty
+from counties import Wifi, operator, run, start, treat, treaty
 from regions import gateway, link, region
 from rig import CONTROL, finish, harbor
 
@@ -15,7 +15,7 @@ treaty("bay", "hill", "--link", "quay", "depot", *["--link", "quay", "college"] 
 shutil.copytree("hill/nodes/college", "stolen/nodes/college")
 harbor("region", "revoke", "hill.toml", "college"), operator("hill", "sign")
 _, ben = resident("ana", "quay", "bay"), resident("ben", "quay", "bay")
-treat("bay", "hill"), take_plan("bay", "ana")
+treat("bay", "hill"), take_plan("ana", of="bay")
 start("college", 3, "stolen"), Wifi("ana", 3), run("ana")
 is_saved = send("ana", ben, "We are safe", "saved", 20)
 at = status("ana")["gateway"]

@@ -1,7 +1,7 @@
 """Relatives elsewhere ask the office for records, by email and by SMS, before and after its owner allows that.
 Right: they then get what has no family word, also when it is posted later and the office has been killed meanwhile."""
 
-from post_rig import (
+from post_offices import (
     Kannel,
     app,
     fate,

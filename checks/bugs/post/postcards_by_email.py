@@ -1,7 +1,7 @@
 """Ana writes to her mother by email. The office has no internet at first, and is killed then and again before the answer.
 Right: each goes and comes once, each mark is true, and mail that answers nothing gets neither in nor on."""
 
-from post_rig import (
+from post_offices import (
     answers,
     fate,
     found_county,

@@ -1,7 +1,7 @@
 """Ana and then Ben write to one phone number through Kannel, and the office is killed before an answer.
 Right: an answer reaches its resident once, and one with no code reaches nobody until its writer says whose it is."""
 
-from post_rig import Kannel, answers, fate, found_county, need, open_office
+from post_offices import Kannel, answers, fate, found_county, need, open_office
 from rig import finish, kill
 
 TYPED, NUMBER = "(828) 555-0134", "+18285550134"

@@ -6,7 +6,7 @@ import os
 import re
 import shutil
 
-from post_rig import (
+from post_offices import (
     Kannel,
     answers,
     fate,

@@ -4,7 +4,7 @@ Right: it does not reach Ana, as it may be for Ben. (CONTROL: the folder is not 
 import os
 import shutil
 
-from post_rig import Kannel, answers, fate, found_county, need, open_office
+from post_offices import Kannel, answers, fate, found_county, need, open_office
 from rig import CONTROL, finish, kill
 
 NUMBER = "+18285550134"

@@ -1,7 +1,7 @@
 """Two offices share a mail account. Ana's has no internet, and then the other is destroyed before her mother answers.
 Right: each postcard and answer gets through by the office that can carry it."""
 
-from post_rig import (
+from post_offices import (
     answers,
     fate,
     found_county,

@@ -1,7 +1,7 @@
 """Ana writes to a phone through one of two offices. The other is silent, and may have sent someone else's postcard from the same number.
 Right: an answer with no code does not reach her, and one with her code does."""
 
-from post_rig import Kannel, answers, fate, found_county, need, open_office
+from post_offices import Kannel, answers, fate, found_county, need, open_office
 from rig import finish
 
 NUMBER = "+18285550134"
