@@ -26,8 +26,26 @@ The last row sent to all doors at once, with no limit, for every message of a ho
 
 **Fix.** `core/src/border/rounds.rs` and `turns.rs`. The first sending is as before. Any mail that still waits at a stand-in after five minutes, be it a receipt or another node's, then has rounds of its own at growing gaps. Each round takes the next 16 doors by IP, and once the mail is an hour old the next three by air, with the standing of a repair. Files take no air.
 
-**Tests.** `every_text_of_trial_310003079_is_shown` and `every_text_of_trial_310003157_is_shown`. The trials are in `crates/lab/faults/tests/late`.
+**Tests.** `every_text_of_trial_310003079_is_shown` and `every_text_of_trial_310003157_is_shown_and_has_its_receipt`. The trials are in `crates/lab/faults/tests/late`.
 
 **A third case** was the one failure among 120 fresh seeds after that, 340000061. The reader's county borders only on the other part of the sender's. The spare for that border's node was handed back, as other counties look for such a node from its border's far side. Mail for a home abroad now has the same rounds, if the border that leads there is out of reach. `mail_crosses_its_own_countys_other_part_on_its_way_abroad` plays it.
 
-**Still open: check-in-0 of 310003157 gets no receipt.** Its sender's home, radio-4, is destroyed, and she has moved from radio-7 to radio-3. We logged every node's custody for a day, and followed a late receipt for her mailbox. Radio-8, the stand-in, forwards it to radio-7, which hands it back, and copies still pass between the two at the day's end. Its spares go to gateway-0, gateway-1 and radio-4, which are all destroyed. It never has a round, and never reaches radio-3. By our reading of the code, that is because `try_other_doors` serves only mail that waits, and this is forwarded at once. We didn't find which change of timing exposed it. `known_issue_every_sender_of_trial_310003157_has_a_receipt` plays it.
+## Mail that never waits
+
+A later change of timing left check-in-0 of 310003157 with no receipt. Its sender's home, radio-4, is destroyed, and she has moved from the neighbour's radio-7 to radio-3. Radio-8, the stand-in of the other part, never hears of that. It forwards the receipt to radio-7, which hands it back, for as long as it lives. Its spares go to three destroyed doors. It never had a round, as those were only for mail that waits, and a bundle that left the node lost its turn.
+
+We had listed this as a missing receipt. A story of seven nodes showed that a text is lost in the same way, although its origin has rounds of its own. The story fails only if the host's cheapest way to the dead home leads to the stale stand-in. Our first version had two equal ways, and passed by luck.
+
+The trace also showed that the host knew where she was all along, and still only handed the mail back. So there are two cures. The table has the time from the send to its receipt in the story, where the text goes to the one who has moved, and when the whole trial had settled.
+
+| cure | story | story, if the host has lost its disk | trial |
+| --- | --- | --- | --- |
+| None | Never, in two days | Never | Fails |
+| A bundle keeps its turn when it leaves, and has its round as it passes again | 15.5 h | 11.9 h | 16.0 h |
+| The host alone sends a plain spare to where she is | Never | Never | Fails |
+| Both of those | 39.5 h | Not finished | Fails |
+| Turns are kept, and the host's spare goes round | 6 s | 11.9 h | 4.8 h |
+
+The plain spare took the cheapest way into her county, which led to the stand-in again. That forwarded it to the host, which made another, every 10 ms on a link. The spare that we kept names her county as a dead end, so it makes for the border of her own part, and `SentRound` limits how often it goes. It is sent only for mail that a keeper abroad forwards a minute or more after the host heard that she had left.
+
+A host that has forgotten her still costs half a day, as a round tries only three doors by air and the gaps grow. `a_host_sends_texts_and_receipts_on_to_a_part_that_their_keeper_knows_nothing_of` and `mail_that_a_forgetful_host_keeps_handing_back_tries_every_border` play the two stories.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_region::NodeId;
-use harbor_scenario::{Action, Digest, Step, What};
+use harbor_scenario::{Action, ResidentId, StartDisk, Step};
 
 use crate::story::{ANN, BOB, HOUR_S, Story, WIFI};
 use crate::stranded::{load_open, play_open};
@@ -91,30 +91,33 @@ fn every_text_of_trial_310003079_is_shown() {
 }
 
 #[test]
-fn every_text_of_trial_310003157_is_shown() {
-    let script = load_open("310003157");
-    let outcome = harbor_sim::play(&script.scenario, &script.settings.options(), &mut ()).expect("it plays");
-    let shown = Vec::from_iter(outcome.history.iter().filter_map(|event| match &event.what {
-        What::Shown { place, digest } => Some((place.from, place.to, *digest)),
-        _ => None,
-    }));
-    // As in the verdict, these need not arrive.
-    let excused = Vec::from_iter(outcome.history.iter().filter_map(|event| match &event.what {
-        What::Refused { id, .. } | What::Replaced { id } => Some(id),
-        _ => None,
-    }));
-    for step in script.scenario.timeline().expect("a timeline") {
-        if let Action::Send(text) = step.expect("a step").action
-            && !excused.contains(&&text.id)
-        {
-            let digest = Digest::of(&text.body_bytes());
-            assert!(shown.contains(&(text.from, text.to, digest)), "message {} was never shown", text.id);
-        }
-    }
+fn every_text_of_trial_310003157_is_shown_and_has_its_receipt() {
+    play_open("310003157");
+}
+
+/// Bob's home and the three borders nearest to it are destroyed. That leaves nodes 4 and 5 of his county, which only the
+/// neighbour's node 6 joins. He stays there before he moves to node 4, and node 5 never hears that he has left.
+fn bob_has_left_the_neighbour(pair: [ResidentId; 2]) -> Story {
+    let mut story = Story::of_counties("aaaaaab", [5, 0], &[(5, 6, WIFI)], &[&[0, 1, 2, 3, 4, 6]]);
+    story.region.channels[0].loss = 0.2;
+    story.at(10, Action::Kill(Vec::from_iter((0..4).map(NodeId))));
+    story.go(20, BOB, 6);
+    story.go(1200, BOB, 4);
+    story.send(1800, pair, 60);
+    story
 }
 
 #[test]
-#[should_panic(expected = "message check-in-0 was shown, and its sender never had the receipt")]
-fn known_issue_every_sender_of_trial_310003157_has_a_receipt() {
-    play_open("310003157");
+fn a_host_sends_texts_and_receipts_on_to_a_part_that_their_keeper_knows_nothing_of() {
+    [[ANN, BOB], [BOB, ANN]].into_iter().for_each(|pair| bob_has_left_the_neighbour(pair).settles_by(HOUR_S));
+}
+
+#[test]
+fn mail_that_a_forgetful_host_keeps_handing_back_tries_every_border() {
+    for pair in [[ANN, BOB], [BOB, ANN]] {
+        let mut story = bob_has_left_the_neighbour(pair);
+        story.at(1400, Action::Kill(vec![NodeId(6)]));
+        story.at(1410, Action::Start { nodes: vec![NodeId(6)], disk: StartDisk::Empty });
+        story.settles_by(24 * HOUR_S);
+    }
 }

@@ -105,6 +105,9 @@ impl Apps {
             && !entry.is_spare()
         {
             until = until.min(second + (cx.now - heard_of).max(NEWS_SPREADS));
+            if cx.now - heard_of >= NEWS_SPREADS {
+                detours::follow_past_keeper(cx, key, entry);
+            }
         }
         cx.custody.apply(entry.tag(key), Move::Wait(Place::Visiting(until)));
         cx.custody.note_wait(key, entry);

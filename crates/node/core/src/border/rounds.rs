@@ -4,7 +4,8 @@
 //! waits at its origin, as that is its heir. So the spares go again, ever less often, until a receipt releases it.
 //!
 //! Those go to the borders that are nearest to the home, which may all have failed. So any mail that has long waited for its
-//! reader at a stand-in also tries the county's other borders, a few in each round.
+//! reader at a stand-in also tries the county's other borders, a few in each round. So does mail that the stand-in has sent on
+//! and that keeps coming back, as its word of where the reader is may be stale.
 
 use std::time::Duration;
 
@@ -29,9 +30,17 @@ const MOST_WATCHED: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Rounds {
-    /// Each one's next round, and how many it has had.
-    due: FxHashMap<(Key, Fingerprint), (Instant, u32)>,
+    held: FxHashMap<(Key, Fingerprint), Turn>,
+    /// Mail that has left, and when it did. It keeps its turn, or it would never have one if it never stayed for long.
+    gone: FxHashMap<Fingerprint, (Turn, Instant)>,
     pub next_review: Option<Instant>,
+}
+
+/// A bundle's next round, and how many it has had.
+#[derive(Clone, Copy)]
+struct Turn {
+    due: Instant,
+    round: u32,
 }
 
 impl Rounds {
@@ -39,15 +48,18 @@ impl Rounds {
     pub fn note<D>(&mut self, cx: &Context<D>, key: Key, entry: &Entry) {
         let has_neighbours = cx.routes.graph().plan().region.treaties.is_some();
         if has_neighbours && entry.role == Role::OwnMessage {
-            self.watch(cx, key, entry).0 = next_time(cx, entry);
-        } else if has_neighbours && may_try_other_doors(cx, entry) && self.due.len() < MOST_WATCHED {
+            self.watch(cx, key, entry).due = next_time(cx, entry);
+        } else if has_neighbours && may_try_other_doors(cx, entry) && self.held.len() < MOST_WATCHED {
             self.watch(cx, key, entry);
         }
     }
 
-    fn watch<D>(&mut self, cx: &Context<D>, key: Key, entry: &Entry) -> &mut (Instant, u32) {
+    fn watch<D>(&mut self, cx: &Context<D>, key: Key, entry: &Entry) -> &mut Turn {
         self.next_review.get_or_insert(cx.now + REVIEW_EVERY);
-        self.due.entry((key, entry.fingerprint)).or_insert_with(|| (next_time(cx, entry), 0))
+        self.held.entry((key, entry.fingerprint)).or_insert_with(|| {
+            let earlier = self.gone.remove(&entry.fingerprint);
+            earlier.map_or_else(|| Turn { due: next_time(cx, entry), round: 0 }, |(turn, _)| turn)
+        })
     }
 
     /// For a bundle that is bound for this node, which may stand in for a home that is only in another part. No word may have
@@ -58,6 +70,12 @@ impl Rounds {
             return;
         }
         self.note(cx, key, entry);
+        // It may be sent on before the next review.
+        if let Some(turn) = self.held.get_mut(&(key, entry.fingerprint))
+            && turn.take(cx, entry)
+        {
+            turn.try_other_doors(cx, key, entry);
+        }
         if entry.is_own() && entry.course.stage == Stage::Hinted && !cx.directory.is_attended(entry.to) {
             send_round_again(cx, key, *entry);
         }
@@ -67,22 +85,49 @@ impl Rounds {
         if self.next_review.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
-        self.due.retain(|&(key, whose), (due, round)| {
+        self.held.retain(|&(key, whose), turn| {
             let Some(entry) = cx.custody.index.get(key).filter(|it| it.fingerprint == whose) else {
+                if self.gone.len() < MOST_WATCHED {
+                    self.gone.entry(whose).or_insert((*turn, cx.now));
+                }
                 return false;
             };
-            // A backlog explains a long silence.
-            if *due <= cx.now && (cx.routes.quiet_since().is_some() || cx.now - *due >= LONGEST_WAIT) {
-                *due = next_time(cx, &entry);
+            let is_waiting = matches!(entry.place, Place::Mailbox | Place::Visiting(_) | Place::Parked(_));
+            if (is_waiting || entry.role == Role::OwnMessage) && turn.take(cx, &entry) {
                 if entry.role == Role::OwnMessage {
                     send_round_again(cx, key, entry);
                 }
-                *round += u32::from(try_other_doors(cx, key, &entry, *round).is_some());
+                if is_waiting {
+                    turn.try_other_doors(cx, key, &entry);
+                }
             }
             true
         });
-        self.due.shrink_to(2 * self.due.len());
-        self.next_review = (!self.due.is_empty()).then_some(cx.now + REVIEW_EVERY);
+        self.held.shrink_to(2 * self.held.len());
+        self.next_review = (!self.held.is_empty()).then_some(cx.now + REVIEW_EVERY);
+    }
+
+    /// A visit and the gap between two repairs are both shorter than the longest wait.
+    pub fn shrink(&mut self, now: Instant) {
+        self.gone.retain(|_, (_, left)| now - *left < LONGEST_WAIT);
+        self.gone.shrink_to(2 * self.gone.len());
+    }
+}
+
+impl Turn {
+    /// Whether it has come. If so, the next is set.
+    fn take<D>(&mut self, cx: &Context<D>, entry: &Entry) -> bool {
+        // A backlog explains a long silence.
+        let has_come =
+            self.due <= cx.now && (cx.routes.quiet_since().is_some() || cx.now - self.due >= LONGEST_WAIT);
+        if has_come {
+            self.due = next_time(cx, entry);
+        }
+        has_come
+    }
+
+    fn try_other_doors<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        self.round += u32::from(send_to_doors(cx, key, entry, self.round).is_some());
     }
 }
 
@@ -91,10 +136,9 @@ fn may_try_other_doors<D>(cx: &Context<D>, entry: &Entry) -> bool {
 }
 
 /// `None` if it has sent nothing.
-fn try_other_doors<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, round: u32) -> Option<()> {
-    let (home, is_waiting) =
-        (entry.to.home, matches!(entry.place, Place::Mailbox | Place::Visiting(_) | Place::Parked(_)));
-    (is_waiting && !cx.routes.has_route(cx.now, home)).then_some(())?;
+fn send_to_doors<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry, round: u32) -> Option<()> {
+    let home = entry.to.home;
+    (!cx.routes.has_route(cx.now, home)).then_some(())?;
     // The border that leads to a home abroad may be in another part, which only some other border leads into.
     (!home.is_abroad() || !cx.routes.doors_towards(cx.now, home).is_empty()).then_some(())?;
     let doors = cx.routes.all_doors(cx.now);

@@ -197,6 +197,7 @@ impl Transit {
         self.escorts.shrink(now);
         self.ways.shrink(now, custody);
         self.last_resort.shrink(now);
+        self.rounds.shrink(now);
         self.standoffs.shrink(now);
         self.unmarked.shrink(custody);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));

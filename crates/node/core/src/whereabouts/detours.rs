@@ -201,6 +201,24 @@ pub fn follow_round<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Op
     Some(())
 }
 
+/// For a bundle that a keeper abroad has sent here, although its reader left a while ago. That keeper may be in a part of
+/// her county which her notes never reach, and would then only send it back. So a spare goes to where she is.
+pub fn follow_past_keeper<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
+    let home = entry.to.home;
+    let county = home.county().filter(|_| entry.course.stage == Stage::Forwarded)?;
+    let mut places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
+    places.retain(|&at| at.county() == Some(county) && at != home && cx.routes.has_route(cx.now, at));
+    let mut original =
+        (!places.is_empty()).then(|| Original::of(cx, key, entry))?.filter(|it| !it.is_call())?;
+    // A keeper that is only slow to hear makes it needless.
+    if !entry.lane.is_urgent() {
+        original.bundle.route.standing = Standing::Repair;
+    }
+    // As one that her county has turned back, it makes for the border of her own part.
+    let trail = entry.trail.afresh().with_dead_end(county)?;
+    places.into_iter().try_for_each(|at| original.send_round_with(cx, Course::to(at, Stage::Open), trail))
+}
+
 /// Whether it is bound for a node of this county where someone from another, who may own it, is staying.
 pub fn is_for_visitor<D>(cx: &Context<D>, entry: &Entry, target: NodeId) -> bool {
     entry.to.home.is_abroad()

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Call, Deferral, Instant, Kind, Lane, Route, Standing};
+use harbor_bundle::{Bundle, Call, Deferral, Instant, Kind, Lane, Route, Standing, Trail};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
@@ -67,6 +67,10 @@ impl Original {
     /// A spare that goes by way of another county. The two may never meet again, so other nodes carry it as a first copy.
     /// `None` if no border would pass it, or there is no room.
     pub fn send_round<D: Disk>(&self, cx: &mut Context<D>, course: Course) -> Option<()> {
+        self.send_round_with(cx, course, self.bundle.route.trail.afresh())
+    }
+
+    pub fn send_round_with<D: Disk>(&self, cx: &mut Context<D>, course: Course, trail: Trail) -> Option<()> {
         let Bundle { envelope, route, .. } = &self.bundle;
         (envelope.kind != Kind::Note || crosses_borders(&envelope.sealed)).then_some(())?;
         let name = (self.whose, course.target);
@@ -75,7 +79,7 @@ impl Original {
         }
         let is_other = |(_, held): (Key, Entry)| held.course.target == course.target && !held.goes_round;
         let joins_other = cx.custody.index.with_fingerprint(self.whose).any(is_other);
-        let route = Route { trail: route.trail.afresh(), ..course.onto(route.clone()) };
+        let route = Route { trail, ..course.onto(route.clone()) };
         let key = cx.take_in(Bundle { route, ..self.bundle.clone() })?;
         cx.custody.apply_at(key, Move::GoRound(!joins_other));
         if cx.directory.sent_round.0.len() < MOST_REMEMBERED {
