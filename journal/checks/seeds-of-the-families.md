@@ -18,7 +18,7 @@ A release build of `08cc1bb2` played seeds from 350000000 in batches of 100. Eve
 | 28 seeds | A part slept through its work, which costs a second at most | See [the journal on turns](../turns.md) | Two causes are mended. Not every seed was traced, and one was of the mirror's side |
 | 350003459 | A text stayed on one disk | The simulator showed the checker a paused node whenever input came for it, so it seemed to be working | It shows no paused node. The rule is as it was |
 | 350002216, 350004632 | The same | Not traced. No node was paused then | They pass on a later build, which proves nothing, as their histories differ |
-| 350004013 | A gap stayed pending too long | All nodes were down for seven minutes, and the clocks were wrong. The app called the gap untimed, which was true, and later overdue. A history records that label for a send, but for a gap it says only pending | The seed still fails, as the checker is unchanged |
+| 350004013 | A gap stayed pending too long | All nodes were down for seven minutes, and the clocks were wrong. The app called the gap untimed, which was true, and later overdue. A history records that label for a send, but for a gap it says only pending | A history now records the label for a gap too. As for a send, it counts only once a clock has been set wrong, and the gap must still end within a lifetime. The trial is saved |
 
 The 17 saved trials of earlier testers pass. So do their scripts on CAP files, sheets, batteries and erased photos, and the one in which a dead gateway stranded a text.
 A spare key that is older than a desk still leaves that desk out. It can't tell a flooded laptop from a stolen one, and says so.

@@ -114,6 +114,12 @@ impl<'a> Checker<'a> {
                 self.answer(at, id, Answer::Untimed { is_label })
             }
             What::GapOverdue(place) => self.mark(at, place, Sight::Overdue),
+            // That stands for a label only once a clock that could have timed the gap has been set wrong.
+            What::GapUntimed(place) => {
+                let right_until =
+                    clocks_right_until(&self.options, self.ledger.first_clock_step, &[place.from, place.to]);
+                self.mark(at, place, if right_until <= at { Sight::Overdue } else { Sight::Pending })
+            }
             What::Replaced { ref id } => self.answer(at, id, Answer::Replaced),
             What::Stopped { ref id } => {
                 self.ledger.groups.stop(id, &mut self.findings);

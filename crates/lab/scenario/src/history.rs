@@ -57,6 +57,8 @@ pub enum What {
     Untimed {
         id: MessageId,
     },
+    /// The recipient's app says so of a gap.
+    GapUntimed(Place),
 
     /// A later check-in has taken this one's place.
     Replaced {
@@ -181,6 +183,7 @@ impl<W: Write> HistoryWriter<W> {
             }
             What::Untimed { id } => self.about("untimed", id, None)?,
             What::GapOverdue(place) => self.at("gap_overdue", place)?,
+            What::GapUntimed(place) => self.at("gap_untimed", place)?,
             What::Stopped { id } => self.about("stopped", id, None)?,
             What::Replaced { id } => self.about("replaced", id, None)?,
             What::Skipped(place) => self.at("skipped", place)?,
@@ -286,7 +289,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 30] = [
+const EVENTS: [(&str, Read); 31] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
@@ -296,6 +299,7 @@ const EVENTS: [(&str, Read); 30] = [
     ("in_time", |line| Ok(What::Overdue { id: line.id()?, is_so: false })),
     ("untimed", |line| Ok(What::Untimed { id: line.id()? })),
     ("gap_overdue", |line| line.place().map(What::GapOverdue)),
+    ("gap_untimed", |line| line.place().map(What::GapUntimed)),
     ("stopped", |line| Ok(What::Stopped { id: line.id()? })),
     ("replaced", |line| Ok(What::Replaced { id: line.id()? })),
     ("skipped", |line| line.place().map(What::Skipped)),

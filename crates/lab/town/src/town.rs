@@ -526,7 +526,11 @@ impl Town {
             Event::GapOverdue { from, mut positions, lateness }
                 if self.clocks.is_some() && !lateness.is_reported() =>
             {
-                let line = if lateness.overdue_by().is_some() { What::GapOverdue } else { What::Pending };
+                let line = match lateness {
+                    harbor_client::Lateness::Untimed => What::GapUntimed,
+                    _ if lateness.overdue_by().is_some() => What::GapOverdue,
+                    _ => What::Pending,
+                };
                 return positions.try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(line(it)))));
             }
             Event::Cancelled { id } => What::Stopped { id: app.id(id) },

@@ -275,6 +275,16 @@ fn an_overdue_gap_must_end_once_its_app_has_run_for_a_lifetime() {
     play().after(150.0, Action::Move { resident: BEN, node: None }).holds();
 }
 
+#[test]
+fn an_untimed_gap_may_end_late_only_after_a_wrong_clock_and_within_a_lifetime() {
+    let untimed = || honest().without(What::Missing(place(2))).with(90.0, What::GapUntimed(place(2)));
+    let late = || untimed().with(185.0, What::Missing(place(2)));
+    late().breaks(Fault::MissingLate);
+    late().setting_clock(50, BEN, -90).holds();
+    late().setting_clock(95, BEN, -90).breaks(Fault::MissingLate);
+    untimed().setting_clock(50, BEN, -90).breaks(Fault::MissingLate);
+}
+
 /// Message 5 expires at 440 s. Ana is restored at 200 s, says at 210 s that she can't time it, and never says more.
 fn untimed() -> Play {
     let play = restored(ANA, 150.0).after(140.0, send(5, Class::Normal, 300)).with(140.0, accepted(5, 4));

@@ -31,6 +31,12 @@ fn an_expiry_is_on_time_or_said_to_be_untimed_though_a_restore_and_two_wrong_clo
     play_open("700519");
 }
 
+/// All nodes are down while the message behind the gap waits, and their clocks and its reader's are wrong.
+#[test]
+fn a_gap_that_no_clock_can_time_is_said_to_be_untimed() {
+    play_open("350004013");
+}
+
 /// Her gateway tells the time and then hangs. Her device's clock leaps four days before she is attached.
 #[test]
 fn a_clock_that_leaps_while_an_app_is_attaching_makes_no_gap_missing() {
