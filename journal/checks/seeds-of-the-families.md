@@ -17,7 +17,8 @@ A release build of `08cc1bb2` played seeds from 350000000 in batches of 100. Eve
 | 350000328 | It never ended | The mailbox sent a spare to a shelter whose disk was failing, and the choice of a target turned it back | The spare waits. Any such disagreement now rests the bundle and fails the trial, which is saved |
 | 28 seeds | A part slept through its work, which costs a second at most | See [the journal on turns](../turns.md) | Two causes are mended. Not every seed was traced, and one was of the mirror's side |
 | 350003459 | A text stayed on one disk | The simulator showed the checker a paused node whenever input came for it, so it seemed to be working | It shows no paused node. The rule is as it was |
-| 350002216, 350004632 | The same | Not traced. No node was paused then | They pass on a later build, which proves nothing, as their histories differ |
+| 350002216 | The same | It passed on a later build, but failed there with 10 of 20 other dice. In the one that we traced, the text waited at its reader's home when its origin was wiped. The home still ranked its copy as a third. Those get an eighth of a mirror's store, which was 4 KiB and full | Open. `third_copies_full` plays it with three nodes, and passes if the mirror's store is twice as large. The cure is for a node to learn that an origin has lost its disk, which no bundle names today |
+| 350004632 | The same | Not traced. No node was paused then | It passes on a later build, also with 20 other dice |
 | 350004013 | A gap stayed pending too long | All nodes were down for seven minutes, and the clocks were wrong. The app called the gap untimed, which was true, and later overdue. A history records that label for a send, but for a gap it says only pending | A history now records the label for a gap too. As for a send, it counts only once a clock has been set wrong, and the gap must still end within a lifetime. The trial is saved |
 
 The 17 saved trials of earlier testers pass. So do their scripts on CAP files, sheets, batteries and erased photos, and the one in which a dead gateway stranded a text.

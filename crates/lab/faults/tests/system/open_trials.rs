@@ -173,3 +173,10 @@ fn a_replaced_check_in_behind_a_stopped_post_is_rightly_hidden() {
 fn every_sender_of_trial_320000571_gets_her_receipt() {
     play_open("320000571");
 }
+
+/// Two texts wait at their reader's home, whose mirror's share for third copies holds one. Then their origin loses its disk.
+#[test]
+#[should_panic(expected = "with a second disk in reach")]
+fn known_issue_a_text_whose_origin_is_wiped_gets_a_second_disk_past_the_share_of_third_copies() {
+    play_open("third_copies_full");
+}
