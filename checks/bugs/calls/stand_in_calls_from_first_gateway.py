@@ -6,7 +6,6 @@ import os
 import time
 
 import isolated  # noqa: F401
-import phones
 from apps import lines, page
 from desks import appoint_desks
 from nodes import node
@@ -15,22 +14,6 @@ from regions import gateway, link, region
 from rig import CONTROL, finish, until
 
 DESKS = {"maria": "quay", "tom": "isle"}
-
-
-def with_isle(quay: str) -> None:
-    region(gateway("isle", 1, x_km=30), quay, link("isle", "quay"))
-    appoint_desks(DESKS)
-    node("isle")
-
-
-class AtQuay(Prepared):
-    def fill_in(self, field: str, text: str) -> None:
-        if text == "Ana":
-            assert until(
-                lambda: self.js("(it => it && (it.value = 'quay'))(document.querySelector('form select'))"),
-                30,
-            )
-        super().fill_in(field, text)
 
 
 def calls() -> list[tuple[str, str]]:
@@ -42,8 +25,11 @@ mount_disk()
 os.makedirs("device/phone/Default")
 settings = {"exceptions": {"durable_storage": {SITE[:-1] + ",*": {"setting": 1}}}}
 open("device/phone/Default/Preferences", "w").write(json.dumps({"profile": {"content_settings": settings}}))
-phones.region = with_isle
-phone = AtQuay()
+region(gateway("isle", 1, x_km=30), gateway("quay", 0), link("isle", "quay"))
+appoint_desks(DESKS)
+node("isle"), node("quay")
+phone = Prepared("Ana", "quay")
+assert phone.reopen(), phone.words()
 page("maria", 0), page("tom", 1)
 time.sleep(8)
 phone.quit()

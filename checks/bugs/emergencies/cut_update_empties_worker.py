@@ -7,11 +7,11 @@ import os
 import shutil
 import time
 
-from phones import Prepared
+from phones import prepare_at_quay
 from regions import sign
 from rig import CONTROL, finish, harbor
 
-phone = Prepared()
+phone = prepare_at_quay()
 
 
 sign()

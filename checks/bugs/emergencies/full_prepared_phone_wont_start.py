@@ -6,7 +6,7 @@ import os
 import time
 
 import isolated  # noqa: F401
-from phones import SITE, Prepared, fill_disk, mount_disk
+from phones import SITE, fill_disk, mount_disk, prepare_at_quay
 from rig import CONTROL, finish, until
 
 mount_disk()
@@ -14,7 +14,7 @@ mount_disk()
 os.makedirs("device/phone/Default")
 settings = {"exceptions": {"durable_storage": {SITE[:-1] + ",*": {"setting": 1}}}}
 open("device/phone/Default/Preferences", "w").write(json.dumps({"profile": {"content_settings": settings}}))
-phone = Prepared()
+phone = prepare_at_quay()
 time.sleep(8)
 phone.quit()
 if not CONTROL:

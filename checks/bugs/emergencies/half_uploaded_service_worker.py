@@ -4,10 +4,10 @@ and then to every file of a new version. Right: with no internet the app still o
 
 import glob
 
-from phones import Prepared
+from phones import prepare_at_quay
 from rig import CONTROL, finish, harbor
 
-phone = Prepared()
+phone = prepare_at_quay()
 
 
 def outlasts_cut_upload(*names):

@@ -5,10 +5,10 @@ Right: with no internet the app still opens. (CONTROL: the phone also opens the 
 import glob
 import time
 
-from phones import Prepared
+from phones import prepare_at_quay
 from rig import CONTROL, finish
 
-phone = Prepared()
+phone = prepare_at_quay()
 
 
 assert phone.outlasts_cut_upload(*glob.glob("www/service-*.js")), phone.words()

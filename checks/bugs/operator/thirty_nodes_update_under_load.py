@@ -1,6 +1,7 @@
 """Thirty nodes go through a release that keeps the wire formats, and then through a switch, while residents write and call. One
-node is off throughout, with its resident, and one is killed in its trial after the switch. Every text is shown once and in order,
-none waits a minute, and no gateway is on trial together with its mirror. In the control no node is killed."""
+node is off throughout, with its resident, and one is killed in its trial after the switch. Fay's prepared phone is off too, with a
+text waiting on it, and then takes the newest app from a gateway with no internet. Every text is shown once and in order, none
+waits a minute, and no gateway is on trial together with its mirror. In the control no node is killed. Needs chromium."""
 
 import threading
 import time
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from apps import app, lines, page, resident, send
 from desks import appoint_desks, queue
+from phones import Prepared
 from regions import gateway, link
 from releases import keyed_region, launch, release, report, stage, watch
 from rig import BASE, CONTROL, finish, harbor, kill, until
@@ -25,6 +27,13 @@ cards = {who: resident(who, f"n{home}") for who, home in homes.items()}
 pairs = [("ana", "ben"), ("ben", "cara"), ("cara", "dan"), ("dan", "ana"), ("ana", "eve")]
 for a, b in pairs:
     app(a, "add", cards[b]), app(b, "add", cards[a])
+phone = Prepared("fay", "n24")
+app("ben", "add", phone.card())
+ben_on_phone = phone.ask("add_contact", card=cards["ben"], name="ben", replace=False)["key"]
+assert phone.ask("send", contact=ben_on_phone, label=1, content={"text": "fay 0"})["state"] == "waiting"
+phone.quit()
+phone.has_internet = False
+pairs.append(("ben", "fay"))
 launchers = {i: launch(f"n{i}") for i in live}
 assert until(lambda: all(map(report, live)) and watch(FIRST).count(" up ") == 29, 180)
 for i, who in enumerate(["maria", "ana", "ben", "cara", "dan"]):
@@ -34,9 +43,10 @@ is_over, written, late, calls, together = threading.Event(), {pair: [] for pair 
 
 
 def write(pair: tuple[str, str]) -> None:
-    while not is_over.wait(2 if "eve" in pair else 0.2):
+    is_away = pair[1] in ["eve", "fay"]
+    while not is_over.wait(2 if is_away else 0.2):
         written[pair].append(text := f"{pair[0]} {len(written[pair])}")
-        if not send(*pair, text, "saved" if "eve" in pair else "delivered", 60):
+        if not send(*pair, text, "saved" if is_away else "delivered", 60):
             late.append(text)
 
 
@@ -44,6 +54,14 @@ def call() -> None:
     while not is_over.wait(20):
         calls.append(f"help {len(calls)}")
         app("dan", "send", "--emergency", "--timeout-s", 60, calls[-1], must=False)
+
+
+def site(number: int) -> str:
+    """Its app says which release it is of."""
+    harbor("site", "cove/region.plan", folder := f"site{number}")
+    with open(f"{folder}/main.js", "a") as script:
+        script.write(f"globalThis.release = {number};")
+    return folder
 
 
 def has_rolled_out() -> bool:
@@ -64,13 +82,13 @@ load.append(threading.Thread(target=call, daemon=True))
 for thread in load:
     thread.start()
 address, began = f"127.0.0.1:{BASE + 3 * FIRST}", time.monotonic()
-harbor("release", "publish", "cove", release(1), address)
+harbor("release", "publish", "cove", release(1, app=site(1)), address)
 assert until(has_rolled_out, 500), [stage(i) for i in live]
 rolling_s = time.monotonic() - began
 
 # The doomed node is slow to start, so that it is surely still on trial when it is killed.
 slow = f'case "$2" in */n{KILLED}/*) [ -e killed ] || {{ touch trying; sleep 5; }};; esac'
-harbor("release", "publish", "cove", release(2, "99", "" if CONTROL else slow), address)
+harbor("release", "publish", "cove", release(2, "99", "" if CONTROL else slow, app=site(2)), address)
 assert until(lambda: watch(FIRST).count("waits for the switch") == 29, 180)
 command = ["release", "switch", "cove", "release.key", "2.release", address, "--in-s", 5]
 assert f"would cut off n{OFF}." in (refusal := harbor(*command, must=False)).stderr, refusal
@@ -87,20 +105,29 @@ for thread in load:
 launch(f"n{OFF}"), page("eve", 5)
 has_caught_up = until(lambda: stage(OFF) == (2, "running"), 180)
 
+phone.launch()
+assert until(lambda: "A new version of the app has arrived" in phone.words(), 180), phone.words()
+assert phone.js("globalThis.release") is None
+phone.js(
+    "[...document.querySelectorAll('#device-note button')].find(it => it.textContent === 'Start again').click()"
+)
+has_new_app = until(lambda: phone.js("globalThis.release") == 2 and "fay · at " in phone.words(), 120)
+written["fay", "ben"] = ["fay 0"]
+
 
 def shown(writer: str, reader: str) -> list[str]:
-    return [
-        text
-        for line in lines(reader, "list", writer)
-        if (text := line.get("text") or "").startswith(writer + " ")
-    ]
+    if reader == "fay":
+        texts = phone.texts(ben_on_phone)
+    else:
+        texts = [line.get("text") for line in lines(reader, "list", writer)]
+    return [text for text in texts if (text or "").startswith(writer + " ")]
 
 
 is_whole = until(lambda: all(shown(*pair) == texts for pair, texts in written.items()), 120)
 has_calls = until(lambda: sorted(text for text, _ in queue("maria") if text in calls) == sorted(calls), 120)
 finish(
-    has_caught_up and is_whole and has_calls and not late and not together,
-    "every text and call is shown once and in order, and the node that was off catches up",
+    has_caught_up and has_new_app and is_whole and has_calls and not late and not together,
+    "every text and call is shown once and in order, and the node and the phone that were off catch up",
     f"{sum(map(len, written.values()))} texts, whole={is_whole}, calls={has_calls}, late={late}, together={together}, "
-    f"caught up={has_caught_up}, rolled out in {rolling_s:.0f} s",
+    f"caught up={has_caught_up}, new app={has_new_app}, rolled out in {rolling_s:.0f} s",
 )

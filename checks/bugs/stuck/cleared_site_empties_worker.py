@@ -4,10 +4,10 @@ made the worker's versioned copy, so service.js is not there yet. The phone open
 import glob
 import os
 
-from phones import Prepared
+from phones import prepare_at_quay
 from rig import CONTROL, finish
 
-phone = Prepared()
+phone = prepare_at_quay()
 os.remove("www/service.js")
 [copy] = glob.glob("www/service-*.js")
 if CONTROL:

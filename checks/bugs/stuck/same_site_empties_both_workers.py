@@ -3,10 +3,10 @@ files are empty. The phone opens the app once meanwhile. Right: with no internet
 
 import glob
 
-from phones import Prepared
+from phones import prepare_at_quay
 from rig import CONTROL, finish
 
-phone = Prepared()
+phone = prepare_at_quay()
 empty = ["www/main.js"] if CONTROL else glob.glob("www/service*.js")
 finish(
     phone.outlasts_cut_upload(*empty),

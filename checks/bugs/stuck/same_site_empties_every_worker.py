@@ -3,10 +3,10 @@ Right: with no internet the app still opens. (CONTROL: the spare is whole.)"""
 
 import glob
 
-from phones import Prepared
+from phones import prepare_at_quay
 from rig import CONTROL, finish
 
-phone = Prepared()
+phone = prepare_at_quay()
 empty = glob.glob("www/service*.js" if CONTROL else "www/*service*.js")
 finish(
     phone.outlasts_cut_upload(*empty),

@@ -6,7 +6,7 @@ import hashlib
 import time
 
 import isolated  # noqa: F401
-from phones import SITE, Prepared, mount_disk
+from phones import SITE, mount_disk, prepare_at_quay
 from rig import CONTROL, finish, until
 
 
@@ -34,7 +34,7 @@ def words(tab: dict[str, str]) -> str:
 
 
 mount_disk()
-phone = Prepared()
+phone = prepare_at_quay()
 for number in range(1, 9):
     publish()
     assert phone.reopen()
