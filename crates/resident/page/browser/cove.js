@@ -1,5 +1,6 @@
 // A small network set up as an operator would: two gateways on a cable or a radio channel, and a desk with two dispatchers.
 
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -11,6 +12,24 @@ import { Programs, stop } from "./programs.js";
 export const QUAY = { latitude: 41.5, longitude: -71.3 };
 const SITES = { quay: QUAY, hill: { latitude: 41.52, longitude: -71.25 } };
 export const DISPATCHERS = ["Maria", "Dev"];
+
+/**
+ * They are below those that the system gives out, which an app could be given while their node is off.
+ * @param {number} count
+ */
+async function holdPorts(count) {
+  const servers = [];
+  for (let port = randomInt(20_000, 30_000); servers.length < count; port++) {
+    const server = createServer().listen(port, "127.0.0.1");
+    try {
+      await once(server, "listening");
+      servers.push(server);
+    } catch (error) {
+      if (Object(error).code !== "EADDRINUSE") throw error;
+    }
+  }
+  return servers;
+}
 
 export class Cove extends Programs {
   plan = join(this.folder, "cove/region.plan");
@@ -28,8 +47,7 @@ export class Cove extends Programs {
 
   /** @param {string[]} alerters */
   async setUp(...alerters) {
-    const servers = Array.from({ length: 6 }, () => createServer().listen(0, "127.0.0.1"));
-    await Promise.all(servers.map((server) => once(server, "listening")));
+    const servers = await holdPorts(6);
     const ports = servers.map((server) => /** @type {import("node:net").AddressInfo} */ (server.address()).port);
     const air = radioChannel().listen(0, "127.0.0.1").unref();
     await once(air, "listening");

@@ -256,7 +256,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     const press = async (/** @type {string} */ words) => {
       await rosa.press("Send an emergency text");
       await rosa.dialog.getByLabel("Emergency text").fill(words);
-      await rosa.dialog.getByRole("button", { name: "Send emergency text" }).click();
+      await rosa.click(rosa.dialog.getByRole("button", { name: "Send emergency text" }));
       await rosa.sees(words, "Shown at a desk");
     };
     const mark = (/** @type {string} */ to, /** @type {string} */ words) => {

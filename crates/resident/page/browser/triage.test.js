@@ -35,8 +35,8 @@ test("triage at a desk", { timeout: 600_000 }, async (context) => {
     await rosa.dialog.getByLabel("Emergency text").fill("A child is trapped");
     await rosa.dialog.getByLabel("A life is at risk").check();
     await rosa.inspect("call-need");
-    await rosa.dialog.getByRole("button", { name: "Send emergency text" }).click();
-    await lists(maria, "A child is trapped", "The road is gone", "We are out of water");
+    await rosa.click(rosa.dialog.getByRole("button", { name: "Send emergency text" }));
+    for (const desk of [maria, dev]) await lists(desk, "A child is trapped", "The road is gone", "We are out of water");
     assert.match(await rows(maria).first().innerText(), /Life at risk/);
     assert.match(await rows(maria).last().innerText(), /Can wait · Water, food or fuel/);
     assert.match(cove.script("Dev", "calls"), /trapped.*\n.*road.*\n.*water/);

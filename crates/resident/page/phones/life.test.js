@@ -172,16 +172,10 @@ test("cards, texts and files pass both ways", async () => {
   writeFileSync(county.path("map.bin"), bytes);
   await benSends("--file", county.path("map.bin"), "--until", "delivered", "--timeout-s", "180");
   assert(
-    bytes.equals(
-      await phone.download(() =>
-        lines("map.bin")
-          .getByRole("button", { name: /map.bin/ })
-          .click(),
-      ),
-    ),
+    bytes.equals(await phone.download(() => ana.click(lines("map.bin").getByRole("button", { name: /map.bin/ })))),
   );
   await ana.pick("Attach a photo or file", { name: "back.bin", mimeType: "application/octet-stream", buffer: bytes });
-  await ana.dialog.getByRole("button", { name: "Send" }).click();
+  await ana.click(ana.dialog.getByRole("button", { name: "Send" }));
   await ana.sees("back.bin", "Delivered");
   await county.script("ben", "save", String((await benHas("received")).at(-1)?.id), county.path("back.bin"));
   assert(readFileSync(county.path("back.bin")).equals(bytes));

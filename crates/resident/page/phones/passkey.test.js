@@ -69,7 +69,7 @@ for (const isNew of [true, false]) {
     const card = await cardOf(ana);
     const offer = ana.page.getByRole("button", { name: KEEP });
     if (!isNew) {
-      await offer.click();
+      await ana.click(offer);
       await ana.press("Continue");
     }
     await until(async () => (await offer.count()) === 0 && (await ana.page.getByRole("dialog").count()) === 0);

@@ -77,7 +77,10 @@ async function callAt(desk, words) {
 
 /** All that the next county's gateway and desk have written. */
 function hostsFiles() {
-  const names = readdirSync(county.folder, { recursive: true, encoding: "utf8" });
+  // A running browser's folders come and go, so the walk keeps out of them.
+  const names = ["marsh", "host"].flatMap((folder) =>
+    readdirSync(county.path(folder), { recursive: true, encoding: "utf8" }).map((name) => `${folder}/${name}`),
+  );
   const theirs = names.filter((name) => /^(marsh\/.*\.log|host\/app\.db(-wal)?)$/.test(name));
   return Buffer.concat(theirs.map((name) => readFileSync(county.path(name))));
 }
