@@ -50,8 +50,10 @@ impl Recorder {
         Err(Failure { error, leaves_stale: removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound) })
     }
 
-    /// Taking the file keeps a record that is still on its way from replacing this last one.
+    /// Taking the file keeps a write that is still on its way from replacing this last record. That write may mistake
+    /// the closing for a hang, so the path is taken first, and it can't remove the record either.
     pub fn close(&self, record: &Record) {
+        self.path.lock().unwrap_or_else(PoisonError::into_inner).take();
         let file = self.file.lock().unwrap_or_else(PoisonError::into_inner).take();
         let _ = file.map(|mut file| file.write(record));
     }
@@ -120,6 +122,18 @@ mod tests {
 
         drop(hang);
         while recorder.write(Record::default()).is_err() {}
+        assert!(path.exists());
+        Ok(())
+    }
+
+    #[test]
+    fn a_write_that_meets_the_closing_does_not_remove_the_last_record() -> Outcome<()> {
+        let (_folder, file) = duty_file()?;
+        let (path, recorder) = (file.path().to_owned(), Recorder::new(Some(file)));
+        recorder.close(&Record::default());
+        // A write that was asked for just before finds this lock taken, as it would by a write that hangs.
+        let _closing = recorder.file.lock();
+        let _too_late = recorder.write(Record::default());
         assert!(path.exists());
         Ok(())
     }
