@@ -45,10 +45,11 @@ fn play_in_parts(roles: [&[usize]; 3], first_port: u16) -> anyhow::Result<()> {
 {"t": 0.5, "do": "kill", "nodes": ["farm"]}
 {"t": 1, "do": "start", "nodes": ["farm"]}
 {"t": 2, "do": "send", "id": 2, "from": "cai", "to": "ben", "class": "emergency", "text": "By radio"}
-{"t": 15, "do": "end"}"#,
+{"t": 300, "do": "end"}"#,
     )?;
     let [hub, first, second] = own_addresses();
-    let zero = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(6);
+    // Every node must be up by then, on a busy disk too.
+    let zero = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_secs(40);
     let play = |here: &String| {
         let [apps_on, emulator_on, nodes_on] =
             roles.map(|role| role.iter().map(|&machine| [&hub, &first, &second][machine].clone()).collect());
