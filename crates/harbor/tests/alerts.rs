@@ -1,7 +1,9 @@
 //! An operator and a dispatcher at the command line, on two real nodes that nobody visits after they are set up.
 
+mod ports;
+
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -26,21 +28,20 @@ struct County(TempDir, SocketAddr);
 
 impl County {
     fn new() -> Result<Self> {
-        let sockets = (0..6).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
-        let node = |name, latitude, sockets: &[TcpListener]| {
-            let [address, apps, status] =
-                [0, 1, 2].map(|place| sockets[place].local_addr().expect("it is bound"));
+        let ports = (0..6).map(|_| ports::free_port()).collect::<Result<Vec<_>, _>>()?;
+        let node = |name, latitude, ports: &[SocketAddr]| {
+            let [address, apps, status] = [0, 1, 2].map(|place| ports[place]);
             format!(
                 "[[node]]\nname = '{name}'\nkind = 'gateway'\nstorage_mib = 64\nlatitude = {latitude}\n\
                  longitude = -70.67\naddress = '{address}'\napps = '{apps}'\nstatus = '{status}'\n"
             )
         };
         let link = "[[link]]\nname = 'wifi'\na = 'hill'\nb = 'quay'\ncarrier = 'wifi'\nrate_bps = 1000000\n";
-        let county = Self(tempfile::tempdir()?, sockets[5].local_addr()?);
+        let county = Self(tempfile::tempdir()?, ports[5]);
         harbor_daemon::config::mark_as_scratch(county.0.path())?;
         county.write(
             "region.toml",
-            node("quay", 41.51, &sockets[..3]) + &node("hill", 41.7, &sockets[3..]) + link,
+            node("quay", 41.51, &ports[..3]) + &node("hill", 41.7, &ports[3..]) + link,
         )?;
         county.run("region keys region.toml deploy")?;
         county.run("region sign region.toml deploy")?;

@@ -1,5 +1,7 @@
 //! A node with anything left that works starts, uses it, says what is wrong, and takes up what returns.
 
+mod ports;
+
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
@@ -12,7 +14,9 @@ use harbor_bench::{NodeProcess, Resident, Rig};
 use harbor_bundle::Class;
 use harbor_client::{Event, Identity};
 use harbor_daemon::Report;
+use harbor_daemon::config::Listen;
 use harbor_region::NodeId;
+use ports::free_port;
 
 const HARBOR: &str = env!("CARGO_BIN_EXE_harbor");
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -48,8 +52,7 @@ fn ails(report: &Report, part: &str) -> bool {
 
 /// On ports that stay the same when the node starts itself again.
 fn start(rig: &Rig) -> Result<NodeProcess> {
-    let spare = tempfile::tempdir()?;
-    let listen = rig.start(QUAY, |config| config.data = spare.path().into())?.listen;
+    let listen = Listen { links: free_port()?, apps: free_port()?, status: free_port()? };
     rig.start(QUAY, |config| config.listen = listen)
 }
 
@@ -91,7 +94,7 @@ fn segments(data: &Path) -> Result<Vec<PathBuf>> {
 
 #[tokio::test]
 async fn a_port_that_is_taken_is_named_and_used_once_it_is_free() -> Result<()> {
-    let (rig, squatter) = (rig_of(HARBOR.as_ref())?, TcpListener::bind("127.0.0.1:0")?);
+    let (rig, squatter) = (rig_of(HARBOR.as_ref())?, TcpListener::bind(free_port()?)?);
     let taken = squatter.local_addr()?;
     let node = rig.start(QUAY, |config| config.listen.apps = taken)?;
     let said = until(&node, |report| ails(report, "listener")).await?.to_string();

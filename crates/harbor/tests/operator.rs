@@ -1,12 +1,14 @@
 //! The operator's path on real processes: a list of sites, a practice network, a desk and a revoked node.
 
 mod office;
+mod ports;
 
 use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use office::{Office, free_ports};
+use office::Office;
+use ports::free_ports;
 
 const SITES: &str =
     "Site;Lat;Lon;Residents;Wi-Fi to\nquay;53,90;-4,3;60;shed\nshed;53,90;-4,31;20\ndale;53,94;-4,3;40\n";

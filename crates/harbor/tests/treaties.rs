@@ -1,13 +1,15 @@
 //! Operators sign, change and end treaties, and two counties of real processes follow the drill in the operator's guide.
 
 mod office;
+mod ports;
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use harbor_region::{NodeId, OperatorId, Plan};
-use office::{Office, free_ports};
+use office::Office;
+use ports::free_ports;
 
 const BAY: &str = include_str!("../../../docs/examples/bay.csv");
 const HILL: &str = include_str!("../../../docs/examples/hill.csv");

@@ -1,11 +1,9 @@
 //! An operator's folder, and the commands that run in it.
 
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -57,17 +55,4 @@ impl Drop for Office {
     fn drop(&mut self) {
         self.running.iter_mut().for_each(|child| _ = child.kill().and_then(|()| child.wait()));
     }
-}
-
-/// Below the range from which the system gives out ports by itself.
-pub fn free_ports(count: u16) -> Result<u16> {
-    let is_free =
-        |first: &u16| (0..count).all(|offset| TcpListener::bind(("127.0.0.1", first + offset)).is_ok());
-    // Tests of one process may ask before either has bound a port.
-    static GIVEN: AtomicU16 = AtomicU16::new(0);
-    let from = 25_000 + (std::process::id() % 50) as u16 * 64;
-    std::iter::repeat_with(|| from + GIVEN.fetch_add(count, Ordering::Relaxed))
-        .take(50)
-        .find(is_free)
-        .context("no ports are free")
 }
