@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use harbor_daemon::Report;
 
-use crate::site::{REGION, Site, wait_until};
+use crate::site::{PATIENCE, REGION, Site, wait_until, wait_within};
 
 fn has(report: &Report, part: &str) -> bool {
     report.problems.iter().any(|problem| problem.part == part)
@@ -50,7 +50,9 @@ async fn an_address_that_takes_connections_and_says_nothing_is_a_problem_until_t
     let site = Site::new()?;
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let east = site.start("east", &format!("dial.cable = '{}'", port.local_addr()?))?;
-    wait_until(&east, |report| has(report, "link")).await?;
+    // After a slow start, a node gives each handshake up to 30 s more than its 4.
+    let patience = Duration::from_secs(34) + PATIENCE;
+    wait_within(patience, &east, |report| has(report, "link")).await?;
 
     let west = site.start("west", "")?.report().await?.listen.links;
     tokio::spawn(async move {
@@ -61,7 +63,7 @@ async fn an_address_that_takes_connections_and_says_nothing_is_a_problem_until_t
             });
         }
     });
-    wait_until(&east, |report| report.node.links[0].up && !has(report, "link")).await
+    wait_within(patience, &east, |report| report.node.links[0].up && !has(report, "link")).await
 }
 
 #[tokio::test]

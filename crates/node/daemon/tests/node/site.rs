@@ -71,11 +71,19 @@ impl Site {
 }
 
 pub async fn wait_until(node: &Remote, holds: impl Fn(&Report) -> bool) -> anyhow::Result<()> {
+    wait_within(PATIENCE, node, holds).await
+}
+
+pub async fn wait_within(
+    patience: Duration,
+    node: &Remote,
+    holds: impl Fn(&Report) -> bool,
+) -> anyhow::Result<()> {
     let poll = async {
         while !holds(&node.report().await?) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         Ok(())
     };
-    tokio::time::timeout(PATIENCE, poll).await?
+    tokio::time::timeout(patience, poll).await?
 }
