@@ -49,11 +49,11 @@ fn one_press_reaches_only_the_nearest_desk() {
     assert!(matches!(shown(&outcome)[..], [(BOB, ..65)]) && answers(&outcome) == 1);
 }
 
-/// Eighty people call at once. Bob's desk is one hop away, and Cai's two, by other channels.
-fn crowd_between_desks() -> Story {
+/// They all call at once. Bob's desk is one hop away, and Cai's two, by other channels.
+fn crowd_between_desks(callers: u32) -> Story {
     let mut story = Story::new([0, 1], &[], &[&[0, 1], &[0, 2], &[2, 3]]);
-    (story.desks, story.takers, story.crowd) = (vec![BOB, CAI], vec![BOB, CAI], vec![0; 80]);
-    for number in 0..80 {
+    (story.desks, story.takers, story.crowd) = (vec![BOB, CAI], vec![BOB, CAI], vec![0; callers as usize]);
+    for number in 0..callers {
         let (id, text) = (MessageId::Number(number.into()), "The water is at the door".into());
         story.at(60, Action::Call(Notice { id, from: ResidentId(3 + number), text }));
     }
@@ -62,17 +62,22 @@ fn crowd_between_desks() -> Story {
 
 #[test]
 fn a_full_channel_sheds_calls_to_a_desk_that_another_leads_to() {
-    let shown = shown(&crowd_between_desks().play(HOUR_S, &["unshown=0"]));
-    let count = |desk| shown.iter().filter(|it| it.0 == desk).count();
-    assert!(count(BOB) >= 40 && count(CAI) >= 10, "{shown:?}");
-    assert_eq!(shown.len(), 80, "some ring at both");
+    // Shedding is paced, so a jam that ends sooner sheds fewer.
+    for (callers, least_shed) in [(50, 4), (80, 10)] {
+        let shown = shown(&crowd_between_desks(callers).play(HOUR_S, &["unshown=0"]));
+        let count = |desk| shown.iter().filter(|it| it.0 == desk).count();
+        assert!(count(BOB) >= 40 && count(CAI) >= least_shed, "{shown:?}");
+        assert_eq!(shown.len(), callers as usize, "some ring at both");
+    }
 }
 
 #[test]
 fn a_call_that_is_shed_to_a_dark_desk_comes_back_to_its_first() {
-    let mut story = crowd_between_desks();
-    leave(&mut story, 10, CAI);
-    assert_eq!(shown(&story.play(HOUR_S, &["unshown=0", "stalled=0"])).len(), 80);
+    for callers in [50, 80] {
+        let mut story = crowd_between_desks(callers);
+        leave(&mut story, 10, CAI);
+        assert_eq!(shown(&story.play(HOUR_S, &["unshown=0", "stalled=0"])).len(), callers as usize);
+    }
 }
 
 #[test]
