@@ -56,9 +56,13 @@ fn start(rig: &Rig) -> Result<NodeProcess> {
     rig.start(QUAY, |config| config.listen = listen)
 }
 
-async fn leave_a_text(node: &NodeProcess, from: u8) -> Result<()> {
+async fn leave(node: &NodeProcess, from: u8, text: &[u8]) -> Result<()> {
     let mut sender = Resident::attach(resident(from), node).await?;
-    sender.send(resident(9).card(), Class::Normal, b"All well").await
+    sender.send(resident(9).card(), Class::Normal, text).await
+}
+
+async fn leave_a_text(node: &NodeProcess, from: u8) -> Result<()> {
+    leave(node, from, b"All well").await
 }
 
 async fn collect_the_text(node: &NodeProcess) -> Result<()> {
@@ -132,11 +136,15 @@ async fn nothing_is_called_saved_in_files_that_someone_has_deleted() -> Result<(
         let node = start(&rig)?;
         leave_a_text(&node, 1).await?;
         delete(&beside_config(&rig, "0"))?;
-        ensure!(leave_a_text(&node, 2).await.is_err(), "the node should have started again instead");
-        until(&node, |report| report.problems.is_empty()).await?;
-        leave_a_text(&node, 3).await?;
+        // The node starts again instead of saving it, unless it has noticed by itself and done so already.
+        if leave(&node, 2, b"Later").await.is_err() {
+            until(&node, |report| report.problems.is_empty()).await?;
+            leave(&node, 3, b"Later").await?;
+        }
         drop(node);
-        collect_the_text(&start(&rig)?).await?;
+        let node = start(&rig)?;
+        let mut reader = Resident::attach(resident(9), &node).await?;
+        while reader.read().await? != b"Later" {}
     }
     Ok(())
 }
