@@ -52,6 +52,8 @@ fn start_tnc(folder: &Path, name: &str) -> Result<(Running, String)> {
         )
     });
     thread::spawn(move || lines.for_each(|line| println!("{}", line.escape_ascii())));
+    // It crashes on a frame that comes before it has begun to listen. This is more silence than a pipe holds.
+    tnc.0.stdin.as_mut().context("a pipe")?.write_all(&[0; 2 << 16])?;
     Ok((tnc, device.context("Direwolf made no pseudo-terminal")?))
 }
 
