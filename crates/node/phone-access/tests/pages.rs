@@ -52,7 +52,9 @@ impl Gateway {
 
     fn ask(&self, path: &str, host: &str, header: &str) -> Result<TcpStream> {
         let mut stream = TcpStream::connect(self.address)?;
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n{header}\r\n")?;
+        // In one write, as the stand-in for the node hangs up once it has seen an `Upgrade`.
+        let request = format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n{header}\r\n");
+        stream.write_all(request.as_bytes())?;
         Ok(stream)
     }
 
