@@ -267,6 +267,39 @@ fn every_look_up_ends_with_the_true_answer_through_cuts_restarts_and_a_lost_disk
     }
 }
 
+/// Sixteen names have keepers all over the region. Node 7 is given their rows, and then forgets some or all.
+#[test]
+fn a_gateway_with_an_empty_or_old_disk_answers_new_rows_in_full() {
+    for is_wiped in [true, false] {
+        let mut world = World::new(8, 1, 0.0);
+        let people = Vec::from_iter((0..16).map(|person| (person, world.post(0, person).1)));
+        (0..16).for_each(|person| _ = (world.ask(7, person), world.post(7, person + 16)));
+        world.run(Duration::from_mins(20));
+        let old_disk = if is_wiped { BTreeMap::new() } else { world.air.disks[7].clone() };
+        for &(person, token) in &people[..8] {
+            world.put(0, person, token, Body::End(token));
+        }
+        (16..32).for_each(|person| _ = world.ask(1, person));
+        world.run(Duration::from_mins(20));
+        world.air.disks[7] = old_disk;
+        world.restart(7);
+        world.run(Duration::from_mins(20));
+
+        let asks = Vec::from_iter((0..16).map(|person| world.ask(7, person)));
+        let posts = Vec::from_iter((16..32).map(|person| world.post(7, person).0));
+        world.run(Duration::from_mins(20));
+        for (app, (person, token)) in asks.into_iter().zip(people) {
+            let truth = BTreeSet::from_iter((person >= 8).then_some(token.lock().0));
+            assert_eq!(
+                (world.standing(app), world.records(app)),
+                (Some(Standing::Placed), truth),
+                "person {person}, wiped: {is_wiped}"
+            );
+        }
+        assert!(posts.into_iter().all(|app| world.rows(app).count() == 1), "wiped: {is_wiped}");
+    }
+}
+
 #[test]
 fn an_answer_comes_no_sooner_at_her_own_gateway_and_nothing_outlasts_30_days() {
     let mut world = World::new(8, 1, 0.0);

@@ -40,9 +40,50 @@ struct Letter {
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
-    is_placed: bool,
+    role: Role,
     age_minutes: u16,
     row: Row,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Role {
+    Given,
+    Placed,
+    /// Its sender has already had some of the rows that it draws.
+    PlacedAfter(Shared),
+}
+
+/// The rows that one row draws, and that two nodes both have, as one of them believes.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Shared {
+    count: u32,
+    sum: [u8; 2],
+}
+
+impl Shared {
+    fn with(node: NodeId, table: &Table, row: &Row) -> Self {
+        let rows = table.under(row.name);
+        let rows = rows.filter(|(_, it)| row.body.draws(&it.row.body) && it.holders.contains(&node));
+        rows.fold(Self::default(), |Self { count, sum }, ((_, id), _)| Self {
+            count: count + 1,
+            sum: [sum[0] ^ id.0[0], sum[1] ^ id.0[1]],
+        })
+    }
+}
+
+impl Role {
+    fn placing(shared: Shared) -> Self {
+        if shared.count == 0 { Self::Placed } else { Self::PlacedAfter(shared) }
+    }
+
+    /// What its sender says that it has. `None` if it is only given.
+    fn shared(self) -> Option<Shared> {
+        match self {
+            Self::Given => None,
+            Self::Placed => Some(Shared::default()),
+            Self::PlacedAfter(shared) => Some(shared),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -93,13 +134,14 @@ impl Letters {
             // It found no way to its node, and this one stands in for that.
             return true;
         }
-        let rows = Vec::from_iter(entries.iter().map(|it| ((it.row.name, it.row.id()), it.is_placed)));
+        let rows =
+            Vec::from_iter(entries.iter().map(|it| ((it.row.name, it.row.id()), it.role != Role::Given)));
         let mut has_all = true;
-        for Entry { is_placed, age_minutes, row } in entries {
-            if is_placed && table.get((row.name, row.id())).is_some_and(|it| it.placers.contains(&from)) {
+        for Entry { role, age_minutes, row } in entries {
+            if role.shared().is_some_and(|shared| may_lack_rows(table, from, &row, shared)) {
                 give_again(around, table, from, &row);
             }
-            let source = if is_placed { Source::Placed(from) } else { Source::Given(from) };
+            let source = if role == Role::Given { Source::Given(from) } else { Source::Placed(from) };
             has_all &=
                 table.add(around, self.me, (row, age + Duration::from_mins(age_minutes.into())), source);
         }
@@ -293,7 +335,9 @@ impl Letters {
             rows.iter().filter_map(|&(place, is_placed)| Some((table.get(place)?, is_placed)))
         {
             let age_minutes = held.age(now).as_secs().div_ceil(60).try_into().unwrap_or(u16::MAX);
-            entries.push(Entry { is_placed, age_minutes, row: held.row.clone() });
+            let role =
+                if is_placed { Role::placing(Shared::with(node, table, &held.row)) } else { Role::Given };
+            entries.push(Entry { role, age_minutes, row: held.row.clone() });
             misses = held.misses.max(misses);
         }
         if !rows.is_empty() {
@@ -307,7 +351,14 @@ impl Letters {
     }
 }
 
-/// A node places a row twice if it has missed the answer, or has lost its disk.
+/// A node places a row twice if it has missed the answer. One whose disk was lost or went back in time can't tell, and would
+/// take an empty answer for "no record". It may have more than is known here, while its acknowledgements are on their way.
+fn may_lack_rows(table: &Table, node: NodeId, placed: &Row, shared: Shared) -> bool {
+    let known = Shared::with(node, table, placed);
+    table.get((placed.name, placed.id())).is_some_and(|it| it.placers.contains(&node))
+        || shared != known && shared.count <= known.count
+}
+
 fn give_again(around: &mut impl Surroundings, table: &mut Table, node: NodeId, placed: &Row) {
     let drawn = table.under(placed.name).filter(|(_, it)| placed.body.draws(&it.row.body));
     for place in Vec::from_iter(drawn.map(|(place, _)| place)) {
