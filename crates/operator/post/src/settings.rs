@@ -14,7 +14,7 @@ const SHORTEST_SECRET_BYTES: usize = 16;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Of a number that has no country code.
-    pub(crate) country: Option<country::Id>,
+    pub(crate) country: Option<Country>,
     /// It is off, as it lets anyone in the world who knows a number learn that its owner is in this region. Turn it on
     /// when relatives elsewhere are searching. See journal/post-office.md.
     pub(crate) look_ups: bool,
@@ -56,7 +56,22 @@ pub struct Sms {
     pub secret: String,
     /// Texts abroad are dear, and some numbers there pay their owners for each.
     #[serde(default)]
-    pub other_countries: Vec<country::Id>,
+    pub other_countries: Vec<Country>,
+}
+
+/// Its two letters, in either case.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Country(pub country::Id);
+
+impl TryFrom<String> for Country {
+    type Error = String;
+
+    fn try_from(typed: String) -> Result<Self, String> {
+        let id = typed.trim().to_ascii_uppercase().parse();
+        id.map(Self)
+            .map_err(|_| format!("{} is not a country's two letters, such as \"US\"", input::quoted(&typed)))
+    }
 }
 
 impl Default for Settings {
@@ -86,6 +101,7 @@ impl Settings {
     }
 
     fn parse(text: &str) -> Result<Self, FileError> {
+        let text = &input::plain_spaces(text);
         let settings: Self = toml::from_str(text).map_err(|error| FileError::of_toml(text, &error))?;
         settings.fault().map_or(Ok(settings), |cause| Err(FileError::new(cause)))
     }
@@ -149,7 +165,10 @@ mod tests {
         let guide = include_str!("../../../../docs/guide/post-office.md");
         let good = guide.split("```toml").nth(1).and_then(|it| it.split("```").next()).unwrap();
         assert!(Settings::parse(&good.replace('\n', "\r\n")).is_ok_and(|it| !it.look_ups));
+        let pasted = Settings::parse(&good.replace("country = \"US\"", "country =\u{a0}\"us\"")).ok();
+        assert_eq!(pasted.and_then(|it| Some(it.country?.0)), Some(country::US));
         for (right, wrong, cause) in [
+            ("\"US\"", "\"USA\"", "line 2: \"USA\" is not a country's two letters"),
             ("password", "pasword", "pasword"),
             ("imaps:", "imap:", "\"imap\" is"),
             ("127.0.0.1:13013", "sms.example", "\"send\" is"),

@@ -65,7 +65,10 @@ impl<'a> Csv<'a> {
     pub fn line(&mut self) -> usize {
         let end = self.text[..self.reader.position().byte() as usize].trim_ascii_end().len();
         let (from, line) = self.counted;
-        self.counted = (end, line + self.text[from..end].iter().filter(|&&byte| byte == b'\n').count());
+        // Excel's "CSV (Macintosh)" ends a line with a carriage return alone.
+        let ends_line =
+            |&at: &usize| matches!(self.text[at], b'\n' | b'\r') && !self.text[at..].starts_with(b"\r\n");
+        self.counted = (end, line + (from..end).filter(ends_line).count());
         self.counted.1
     }
 }

@@ -23,6 +23,7 @@ use phonenumber::{Mode, country};
 use tracing::{info, warn};
 
 use crate::ledger::{Ledger, OPEN_S};
+use crate::settings::Country;
 use crate::way::{Kind, Way};
 use crate::{Outbox, Settings, mail, now_s, number_of, sms};
 
@@ -76,8 +77,12 @@ impl Office {
 
     /// One that sends only to this outbox.
     pub fn for_practice(folder: &Path, outbox: &Outbox) -> anyhow::Result<Self> {
-        let settings =
-            Settings { country: Some(country::Id::US), look_ups: true, poll_s: 1, ..Settings::default() };
+        let settings = Settings {
+            country: Some(Country(country::Id::US)),
+            look_ups: true,
+            poll_s: 1,
+            ..Settings::default()
+        };
         let ways = Kind::ALL.map(|kind| Some(outbox.way(kind)));
         Ok(Self::new(Self::session(folder)?, Ledger::open(folder)?, settings, ways))
     }
@@ -214,7 +219,7 @@ impl Office {
         if Kind::of(dialled) == Kind::Email {
             return Some(dialled.to_lowercase()).filter(|it| it.parse::<lettre::Address>().is_ok());
         }
-        let number = phonenumber::parse(self.settings.country, dialled).ok()?;
+        let number = phonenumber::parse(self.settings.country.map(|it| it.0), dialled).ok()?;
         Some(number.format().mode(Mode::E164).to_string())
     }
 

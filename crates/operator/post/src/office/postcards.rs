@@ -134,7 +134,7 @@ impl Office {
         };
         let others = self.settings.sms.iter().flat_map(|it| &it.other_countries);
         let is_served =
-            self.settings.country.iter().chain(others).any(|&it| Some(it) == number.country().id());
+            self.settings.country.iter().chain(others).any(|it| Some(it.0) == number.country().id());
         let is_dear = number.number_type(&phonenumber::metadata::DATABASE) == phonenumber::Type::PremiumRate;
         Ok((is_dear || !is_served).then_some(Fate::NoWay))
     }

@@ -107,7 +107,7 @@ mod tests {
             "\u{feff}Guests\r\n\r\n{}",
             clean.replace(',', ";").replace('\n', "\r\n").replace("Phone", "TELÉFONO")
         );
-        for (text, above) in [(clean, 0), (&untidy, 2)] {
+        for (text, above) in [(clean, 0), (&untidy, 2), (&clean.replace('\n', "\r"), 0)] {
             let list = read_list(text).unwrap();
             assert_eq!(list.people, people);
             assert_eq!(Vec::from_iter(list.left_out.iter().map(|it| it.0 - above)), [3, 4, 5, 6]);
