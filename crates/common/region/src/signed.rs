@@ -168,6 +168,7 @@ impl Plan {
         let succession = verified.succession;
         let is_sound = keys.len() == region.nodes.len()
             && names_only_its_own_nodes(&region)
+            && region.channels.iter().all(has_airtimes)
             && region.check_treaties().is_ok();
         if !is_sound || !succession.serials().contains(&serial) {
             return Err(PlanError::Malformed);
@@ -260,4 +261,13 @@ fn names_only_its_own_nodes(region: &Region) -> bool {
     let members = region.channels.iter().flat_map(|channel| channel.members.iter().copied());
     let homes = region.desks.iter().chain(&region.post_offices).map(|desk| desk.home);
     ends.chain(members).chain(homes).all(|node| node.index() < region.nodes.len())
+}
+
+/// Anyone can sign a plan, and [`Channel::airtime`] divides by these numbers or adds them up. The bounds are far above a region
+/// file's.
+fn has_airtimes(channel: &Channel) -> bool {
+    channel.rate_bps > 0
+        && channel.frame_bytes <= usize::from(u16::MAX)
+        && channel.overhead.as_secs() <= 3600
+        && channel.radio.tuning.is_none_or(|tuning| tuning.check().is_ok())
 }

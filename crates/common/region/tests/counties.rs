@@ -64,6 +64,21 @@ fn a_signed_plan_whose_guest_has_no_place_is_refused() {
 }
 
 #[test]
+fn a_neighbours_signed_plan_whose_frames_have_no_airtime_is_refused() {
+    let operator = harbor_region::OperatorKey::new([1; 32]);
+    let opened = |change: fn(&mut harbor_region::Channel)| {
+        let mut region = Region::parse(include_str!("version-6.toml")).unwrap();
+        change(&mut region.channels[0]);
+        Plan::open(&operator.sign(&Plan::with_seeded_keys(region, 1).0), &operator.id()).err()
+    };
+    assert_eq!(opened(|_| ()), None);
+    assert_eq!(opened(|it| it.rate_bps = 0), Some(PlanError::Malformed));
+    assert_eq!(opened(|it| it.frame_bytes = usize::MAX), Some(PlanError::Malformed));
+    assert_eq!(opened(|it| it.overhead = std::time::Duration::MAX), Some(PlanError::Malformed));
+    assert_eq!(opened(|it| it.radio.tuning.as_mut().unwrap().bandwidth_hz = 0), Some(PlanError::Malformed));
+}
+
+#[test]
 fn a_version_5_plan_opens_with_its_treaty() {
     let signed = include_bytes!("version-5-treaty.plan");
     let plan = Plan::open(signed, &harbor_region::OperatorId::claimed_by(signed).unwrap()).unwrap();
