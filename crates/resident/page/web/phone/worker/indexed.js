@@ -31,10 +31,13 @@ const WARY_PROBE_EVERY_MS = 120_000;
  * @returns {Promise<T>}
  */
 function result(request) {
-  return new Promise((resolve, reject) => {
+  const answer = new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
+  // Nobody waits for it if another step fails first, or if the worker is ended meanwhile.
+  answer.catch(() => {});
+  return answer;
 }
 
 class Store {
@@ -136,7 +139,8 @@ class Store {
         /** @type {IDBRequest} */ (event.target).error?.name === "AbortError" && event.preventDefault();
       work(STORES.map((name) => transaction.objectStore(name))).catch((error) => {
         reject(error);
-        transaction.abort();
+        // A second abort would throw.
+        if (error?.name !== "AbortError") transaction.abort();
       });
     });
   }
