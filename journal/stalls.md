@@ -129,6 +129,25 @@ The stories' tests fail without the grace's rule, the retelling, the quicker dow
 Three things failed. Searching all known shelters cost 19% more air and cured half of the stalls that the retelling then cured. A higher price for a modem whose urgent receipts lack duty gained nothing after that.
 And the relay's rule first went by "down" alone. It sent 157 needless copies in one run, for gateways that had returned and were still accused, and 5 once it asked when the relay was last heard.
 
+## An hour at the wrong heir
+
+In `nights` on `shore` an emergency waited 3,818 s with a way open. The check excused it, as other emergencies had used that trunk within the hour, so we had guessed at spent duty. A log of every routing decision showed that it lay still.
+
+At dawn a town that had been cut off sent its emergencies to the first heir that it could reach. That heir already knew of a better keeper. Mail that meets such a disagreement waits for about its own age, so that nodes pass it ever less often, and these emergencies were hours old. The 45 slowest of seed 21001 had all waited like that.
+
+An emergency's term now starts at 8 s and is as long as it has been coming to that node. It ends when the node hears of another keeper (`apps/visits.rs`). A fixed short term was not built, as a hundred emergencies would then spend a trunk's duty on any lasting disagreement.
+
+These have the emergencies alone, through two dawns, on `sx1262`. Times run from the way's opening.
+
+| | seed 21001, before and after | seed 21011 |
+| --- | --- | --- |
+| The slowest, s | 3,671 and 315 | 4,310 and 364 |
+| Over five minutes | 19 and 1 | 5 and 1 |
+| Over a minute | 244 and 165 | 223 and 200 |
+| Urgent bundles routed onto the air | 60,886 and 60,799 | 59,559 and 59,954 |
+
+The check's excuse is thus too wide to show every stall, so read `since_opening` beside `stalled`.
+
 ## Shedding calls
 
 A call that has waited 3 s for a radio turns to another desk, once. These runs have 3% of the texts, and give the p99 of the burst's calls in seconds.
@@ -183,7 +202,7 @@ The target is for means of three fresh seeds with all messages. The machine was 
 | The five stories above, slowest from an opening | 60 | Dawn 2, fade 4, dark district 14, healed split under 60. The dead hub's median is 25 | That median misses 10, and is 22 with no death, as 100 calls need that much air |
 | `lost-radios`, slowest | 60 | `grid` 53, 15 and 13, `shore` 51, 42 and 37 | |
 | `real-storm`, slowest from an opening | 60 | `grid` 12, 10 and 2, `shore` 46, 42 and 65 | |
-| `nights`, the same | 60 | `shore` 3,818 on one seed, with no stall by the check. `grid` 67 before these rules | The check finds that other emergencies needed the time or duty of that way. It was not traced |
+| `nights`, the same | 60 | `shore` 3,818 on one seed, with no stall by the check. `grid` 67 before these rules | It waited at [the wrong heir](#an-hour-at-the-wrong-heir), which is mended |
 | `nights`, texts' p99 against its control | 2.5 times | Not measured, as it needs all the texts | |
 | `calls` on `shore`, p99 | 12 | 2.7, 5.9 and 5.8 | A coast with one chain to its desks is bound by that |
 | `calls` on `mesh`, p99 | 12 | 10, 25 and 20, of which only the last seed is fresh | Hidden senders around each desk, as in [hidden-terminals.md](hidden-terminals.md) |

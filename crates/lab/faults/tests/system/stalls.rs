@@ -114,6 +114,23 @@ fn emergencies_take_the_long_way_round_once_a_split_has_healed() {
     }
 }
 
+/// Ann's town hears that the relay to Cai's home is dark, and is then cut off itself. That relay returns in the night. So at dawn
+/// her town sends the emergency to an heir in the next one, which knows that the home can be reached.
+#[test]
+fn an_old_emergency_soon_leaves_an_heir_that_its_sender_took_for_the_keeper() {
+    for seed in 1..=6 {
+        let mut story =
+            Story::new([0, 1], &[(0, 1, WIFI), (3, 4, WIFI)], &[&[1, 2], &[2, 3], &[4, 5], &[5, 6]]);
+        story.region.equip(ModemKind::Sx1262);
+        story.seed = seed;
+        story.outage(5, [2, HOUR_S]);
+        story.send(5, [BOB, CAI], 20);
+        story.outage(2, [1800, 6 * HOUR_S + 100 * seed]);
+        story.send_as(Class::Emergency, 1900, [ANN, CAI], 20);
+        story.play(12 * HOUR_S, &LIMITS);
+    }
+}
+
 /// Four gateways die together, and their 1,000 residents walk to 20 radio nodes, four of which bridge to the next district.
 fn dark_district(seed: u64) -> Story {
     let ring = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI), (3, 0, WIFI), (24, 25, WIFI)];

@@ -109,6 +109,9 @@ impl Apps {
                 detours::follow_past_keeper(cx, key, entry);
             }
         }
+        if !is_staying && let Some(end) = self.visits.term_end(second, entry, keeper) {
+            until = until.min(end);
+        }
         cx.custody.apply(entry.tag(key), Move::Wait(Place::Visiting(until)));
         cx.custody.note_wait(key, entry);
         self.host(cx, key, entry, &claimants);
@@ -143,6 +146,7 @@ impl Apps {
                         let keeper = keeper(cx, entry);
                         entry.course.stage == Stage::Open && cx.routes.reaches(keeper)
                             || keeper == cx.me && can_go_again(cx, key, entry)
+                            || self.visits.is_outdated(entry, keeper)
                     }
             }
             _ if has_news || has_new_routes => keeper(cx, entry) != cx.me,

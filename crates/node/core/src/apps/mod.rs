@@ -32,6 +32,7 @@ mod standing_leave;
 mod submission;
 mod trains;
 mod unproven;
+mod visits;
 
 use std::collections::VecDeque;
 
@@ -69,6 +70,7 @@ use shares::Shares;
 use standing_leave::StandingLeaves;
 use trains::Trains;
 pub use unproven::Unproven;
+use visits::Visits;
 
 pub struct Apps {
     rng: ChaCha20Rng,
@@ -85,6 +87,7 @@ pub struct Apps {
     deliveries: Deliveries,
     previews: Previews,
     searches: Searches,
+    visits: Visits,
     aside: Aside,
     pub unproven: Unproven,
     foreseen: Foreseen,
@@ -114,6 +117,7 @@ impl Apps {
             deliveries: Deliveries::default(),
             previews: Previews::default(),
             searches: Searches::default(),
+            visits: Visits::default(),
             aside: Aside::default(),
             unproven: Unproven::default(),
             foreseen: Foreseen::default(),
