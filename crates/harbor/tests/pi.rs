@@ -63,6 +63,17 @@ fn a_kit_is_private_has_only_what_its_node_needs_and_keeps_names_as_text() -> Re
 }
 
 #[test]
+fn a_kit_from_an_earlier_releases_folder_starts_the_launcher() -> Result<()> {
+    let folder = deployed()?;
+    let unit = folder.path().join("deploy/nodes/mast/harbor-node.service");
+    fs::write(&unit, fs::read_to_string(&unit)?.replace("harbor launch", "harbor node"))?;
+    ensure!(harbor(folder.path(), &["pi", "deploy/nodes/mast", "kit"])?.0);
+    let installed = fs::read_to_string(folder.path().join("kit/etc/systemd/system/harbor-node.service"))?;
+    ensure!(installed.contains("\nExecStart=/usr/local/bin/harbor launch "), "{installed}");
+    Ok(())
+}
+
+#[test]
 fn a_kit_that_could_not_work_is_refused_with_the_cause() -> Result<()> {
     let folder = deployed()?;
     fs::write(folder.path().join("for-a-pc"), elf(62))?;

@@ -19,6 +19,8 @@ const KEY_FILE: &str = "node.key";
 /// In a kit with no key: the line of a key file that names the node, which the machine's own must have.
 const KEY_LINE_FILE: &str = "needs-key";
 const NODE_UNIT: &str = "harbor-node.service";
+/// Not the copy in the node's folder, which an earlier release may have written. An upgrade signs nothing until its kits are in.
+const NODE_UNIT_TEXT: &str = include_str!("../../setup/harbor-node.service");
 const SCRIPT: &str = "install.sh";
 const UART_SCRIPT: &str = "check-uart.sh";
 /// The names that Raspberry Pi OS gives the serial port on its header. Which is right depends on the board.
@@ -44,9 +46,7 @@ pub struct Choices {
 impl Kit {
     /// `source` is a node's folder, as `harbor region sign` wrote it.
     pub fn for_node(source: &Path) -> anyhow::Result<Self> {
-        if let Some(name) =
-            NODE_FILES.into_iter().chain([NODE_UNIT]).find(|name| !source.join(name).is_file())
-        {
+        if let Some(name) = NODE_FILES.into_iter().find(|name| !source.join(name).is_file()) {
             anyhow::bail!(
                 "{} has no {name}; name a node's folder that `harbor region sign` wrote",
                 source.display()
@@ -130,8 +130,7 @@ impl Kit {
     fn files(&self, choices: &Choices) -> anyhow::Result<Vec<(String, Vec<u8>)>> {
         let lan = choices.lan.as_ref();
         let read = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-        let mut files =
-            vec![(format!("etc/systemd/system/{NODE_UNIT}"), read(&self.source.join(NODE_UNIT))?)];
+        let mut files = vec![(format!("etc/systemd/system/{NODE_UNIT}"), NODE_UNIT_TEXT.into())];
         for name in NODE_FILES {
             files.push((format!("node/{name}"), read(&self.source.join(name))?));
         }
