@@ -23,6 +23,8 @@ RNODE = {
     "coding_rate": 5,
     "power_dbm": 14,
 }
+# The changelog tells scripts to leave these out.
+WITHDRAWN = {"sim --health"}
 JSON_STEP = "check ../village out --json"
 STEPS = (
     "region validate ../rnode.toml --print",
@@ -111,7 +113,7 @@ def compare_commands(world: World, region: str) -> None:
         there = Program(release.path, folder, 0)
         done = {step: there.attempt(*step.split()) for step in STEPS}
         return {
-            "command": options(there),
+            "command": options(there) - WITHDRAWN,
             "exit status": {f"`{step}` gives {it.returncode}" for step, it in done.items()},
             "check --json": shape(json.loads(done[JSON_STEP].stdout or "null")),
             "summary.json": shape(json.loads((folder / "out/summary.json").read_text())),
