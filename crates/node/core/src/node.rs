@@ -14,7 +14,7 @@ use harbor_store::{Disk, Key, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::{Apps, Deposits, Desks, Unproven};
+use crate::apps::{Apps, Deposits, Desks, Unmailed, Unproven};
 use crate::context::Context;
 use crate::custody::{Ack, Books, Custody};
 use crate::mirror::ties::Ties;
@@ -120,7 +120,8 @@ impl<D: Disk> Node<D> {
         .map_err(io::Error::other)?;
         needless.into_iter().for_each(|key| custody.store_mut().remove(key));
         custody.resume_draining();
-        let mut apps = Apps::new(graph.plan(), rng.random(), deposits, desks, safe);
+        let unmailed = Unmailed::new(now, id, &directory, &deposits);
+        let mut apps = Apps::new(graph.plan(), rng.random(), deposits, unmailed, desks, safe);
         apps.unproven = unproven;
         let mut router = Router::new(now, graph, id, rng.random());
         if !custody.clock.uptime_at_boot.is_zero() {

@@ -1,6 +1,6 @@
 //! Deposits that leave this node as mail to their resident: when she is restored elsewhere, or when others need their room.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{MAILED_DEPOSIT, may_list_any};
@@ -8,10 +8,10 @@ use harbor_bundle::{Bundle, Deferral, Envelope, Instant, Kind, Lifetime, Mailbox
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
-use super::Apps;
+use super::{Apps, Deposits};
 use crate::context::Context;
 use crate::custody::Sender;
-use crate::whereabouts::addressing;
+use crate::whereabouts::{Directory, addressing};
 
 /// Of the rosters that must stay, only so many are passed over for one new piece.
 const MOST_PASSED: usize = 8;
@@ -19,28 +19,28 @@ const MOST_PASSED: usize = 8;
 const RETRY: Duration = Duration::from_secs(30);
 
 /// Residents who were restored elsewhere, and whose pages have yet to be mailed to them.
-#[derive(Default)]
-pub(super) struct Unmailed {
-    residents: BTreeMap<Sender, Mailbox>,
+pub struct Unmailed {
+    residents: BTreeSet<Sender>,
     pub due: Option<Instant>,
+}
+
+impl Unmailed {
     /// The directory says who they were before the start.
-    has_read_directory: bool,
+    pub fn new(now: Instant, me: NodeId, directory: &Directory, deposits: &Deposits) -> Self {
+        let owners = deposits.pages().map(|(resident, _)| resident);
+        let residents =
+            BTreeSet::from_iter(owners.filter(|&it| restored_elsewhere(me, directory, it).is_some()));
+        Self { due: (!residents.is_empty()).then_some(now + RETRY), residents }
+    }
 }
 
 impl Apps {
     /// Each piece goes only once, or one who took their identity over again and again could fill the air from afar.
     pub(super) fn mail_deposits<D: Disk>(&mut self, cx: &mut Context<D>) {
         let mut restored = std::mem::take(&mut cx.changes.taken_over);
-        if !std::mem::replace(&mut self.unmailed.has_read_directory, true) {
-            for (resident, _) in self.deposits.pages() {
-                let known = cx.directory.get(resident).filter(|_| restored_at(cx, resident).is_some());
-                self.unmailed.residents.extend(known.map(|it| (resident, resident.mailbox(it.home))));
-                self.unmailed.due = Some(cx.now + RETRY).filter(|_| !self.unmailed.residents.is_empty());
-            }
-        }
         if self.unmailed.due.take_if(|due| *due <= cx.now).is_some() {
             let waiting = std::mem::take(&mut self.unmailed.residents).into_iter();
-            restored.extend(waiting.filter_map(|(who, to)| Some((who, to, restored_at(cx, who)?))));
+            restored.extend(waiting.filter_map(|resident| restored_elsewhere(cx.me, cx.directory, resident)));
         }
         for (resident, to, at) in restored {
             for (id, piece) in self.deposits.of(resident) {
@@ -49,7 +49,7 @@ impl Apps {
                 {
                     self.deposits.forget(cx.custody.store_mut(), id);
                 } else {
-                    self.unmailed.residents.insert(resident, to);
+                    self.unmailed.residents.insert(resident);
                     self.unmailed.due.get_or_insert(cx.now + RETRY);
                 }
             }
@@ -107,8 +107,13 @@ impl Apps {
     }
 }
 
-/// Where a resident is, if that is not here and her identity has ever been taken over.
-fn restored_at<D: Disk>(cx: &Context<D>, resident: Sender) -> Option<NodeId> {
-    let note = cx.directory.get(resident)?.note.as_ref()?;
-    (note.at != cx.me && Whereabouts::era_of(note.stamp_ms) > 0).then_some(note.at)
+/// A resident with her mailbox and her node, if that is not this one and her identity has ever been taken over.
+fn restored_elsewhere(
+    me: NodeId,
+    directory: &Directory,
+    resident: Sender,
+) -> Option<(Sender, Mailbox, NodeId)> {
+    let known = directory.get(resident)?;
+    let note = known.note.as_ref().filter(|note| note.at != me && Whereabouts::era_of(note.stamp_ms) > 0)?;
+    Some((resident, resident.mailbox(known.home), note.at))
 }

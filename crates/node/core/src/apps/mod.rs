@@ -59,7 +59,7 @@ pub use deposits::{DepositId, Deposits, Page};
 pub use desks::{Desks, Edition};
 use digests::Digests;
 use foreseen::Foreseen;
-use mailed_deposits::Unmailed;
+pub use mailed_deposits::Unmailed;
 use order::Order;
 use postponed::Postponed;
 use previews::Previews;
@@ -101,7 +101,14 @@ pub struct Apps {
 }
 
 impl Apps {
-    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits, desks: Desks, safe: Safe) -> Self {
+    pub fn new(
+        plan: &Plan,
+        seed: [u8; 32],
+        deposits: Deposits,
+        unmailed: Unmailed,
+        desks: Desks,
+        safe: Safe,
+    ) -> Self {
         let mut apps = Self {
             rng: ChaCha20Rng::from_seed(seed),
             driven_at: Instant::ZERO,
@@ -124,7 +131,7 @@ impl Apps {
             calls: Calls::default(),
             answers: Answers::default(),
             deposits,
-            unmailed: Unmailed::default(),
+            unmailed,
             desks,
             safe,
             outputs: VecDeque::new(),
