@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Allowance, Instant};
 use harbor_carrier::Segment;
 
 /// Of the channel's time, and of one modem's duty.
@@ -18,8 +18,7 @@ pub struct Share {
     /// What a message costs besides its bytes, and what each of those does, as the time that the share takes to earn it.
     framing: Duration,
     byte: Duration,
-    /// When all so far will have been paid for.
-    paid_at: Instant,
+    used: Allowance,
 }
 
 impl Share {
@@ -27,12 +26,12 @@ impl Share {
         let duty = segment.lasting_bytes_per_s() / segment.bytes_per_s;
         let share = TIME_SHARE.min(DUTY_SHARE * duty).max(f64::from(f32::EPSILON));
         let byte = Duration::from_secs_f64(1.0 / segment.bytes_per_s / share);
-        Self { framing: segment.framing.div_f64(share), byte, paid_at: Instant::ZERO }
+        Self { framing: segment.framing.div_f64(share), byte, used: Allowance::UNUSED }
     }
 
     /// A new plan starts no new burst.
     pub fn follow(&mut self, earlier: &Self) {
-        self.paid_at = earlier.paid_at;
+        self.used = earlier.used;
     }
 
     fn burst(&self) -> Duration {
@@ -42,11 +41,12 @@ impl Share {
     /// Neighbours who can't hear each other may together say more than the share, and can't silence this node for long.
     pub fn charge(&mut self, now: Instant, bytes: usize, is_overdue: bool) {
         let cost = (self.framing + self.byte * bytes as u32) * if is_overdue { OVERDUE_FACTOR } else { 1 };
-        self.paid_at = (self.paid_at.max(now) + cost).min(now + 2 * self.burst());
+        self.used.spend(now, cost);
+        self.used.forgive_beyond(now, 2 * self.burst());
     }
 
     /// From when this node may say more.
     pub fn allows_at(&self) -> Instant {
-        Instant::ZERO + (self.paid_at - Instant::ZERO).saturating_sub(self.burst())
+        self.used.allows_at(self.burst())
     }
 }

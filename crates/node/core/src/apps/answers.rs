@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{Call, Deferral, Instant, Lane};
+use harbor_bundle::{Allowance, Call, Deferral, Instant, Lane};
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
@@ -53,12 +53,11 @@ pub struct Answers {
     answers: BTreeSet<(Instant, Key)>,
     /// The same for the notes that move calls.
     moves: BTreeMap<(Instant, Key), Fingerprint>,
-    /// A leaky bucket, as the time at which it is empty.
-    rested_at: Instant,
-    /// Another, for the duty that moves have taken as emergencies.
-    moves_paid_at: Instant,
-    /// And a third, for what other notes about calls have taken from texts.
-    upkeep_paid_at: Instant,
+    hastening: Allowance,
+    /// The duty that moves have taken as emergencies.
+    moves_duty: Allowance,
+    /// What other notes about calls have taken from texts.
+    upkeep_duty: Allowance,
 }
 
 impl Answers {
@@ -67,7 +66,7 @@ impl Answers {
     }
 
     fn next_batch(&self) -> Option<Instant> {
-        let allowed_at = Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(PACE * MOST_AHEAD);
+        let allowed_at = self.hastening.allows_at(PACE * MOST_AHEAD);
         let latest = self.answers.first().map_or(allowed_at, |&(at, _)| at + LONGEST_PACING);
         self.held.first_key_value().map(|(&(at, _), _)| at.max(allowed_at.min(latest)))
     }
@@ -125,13 +124,13 @@ impl Answers {
             let Some(entry) = waiting(cx, key, fingerprint) else { continue };
             let sealed_bytes = cx.custody.bundle(cx.now, key).map_or(0, |it| it.envelope.sealed.len() as u32);
             let journey = Journey { target: entry.course.target, lane: Lane::Emergency, sealed_bytes };
-            let paid_at = self.moves_paid_at.max(cx.now) + cx.routes.toll(cx.now, journey) * MOVES_SHARE;
-            if paid_at <= cx.now + MOVES_WINDOW
+            let duty = self.moves_duty.after(cx.now, cx.routes.toll(cx.now, journey) * MOVES_SHARE);
+            if duty.owed(cx.now) <= MOVES_WINDOW
                 && self.answers.is_empty()
-                && self.rested_at <= cx.now
+                && self.hastening.paid_at() <= cx.now
                 && !has_emergencies_ahead(cx, &entry)
             {
-                self.moves_paid_at = paid_at;
+                self.moves_duty = duty;
                 promote(cx, key, &entry);
                 cx.routes.withdraw(Lane::UrgentReceipt, |ticket| cx.custody.redeem(ticket).is_none());
             } else {
@@ -154,9 +153,8 @@ impl Answers {
         (has_texts && cx.routes.duty_used(port, Lane::Text) >= 1.0).then_some(())?;
         let toll_s = f64::from(journey.sealed_bytes + OVERHEAD_BYTES)
             / cx.routes.graph().segment(port).lasting_bytes_per_s();
-        if self.upkeep_paid_at <= cx.now + MOVES_WINDOW {
-            self.upkeep_paid_at =
-                self.upkeep_paid_at.max(cx.now) + Duration::from_secs_f64(toll_s) * UPKEEP_SHARE;
+        if self.upkeep_duty.owed(cx.now) <= MOVES_WINDOW {
+            self.upkeep_duty.spend(cx.now, Duration::from_secs_f64(toll_s) * UPKEEP_SHARE);
         } else if entry.place == Place::Queued {
             cx.tally.count("desk_notes_deferred");
             cx.custody.apply(entry.tag(key), Move::Lane(Lane::Text));
@@ -174,7 +172,7 @@ impl Answers {
         let found = oldest.filter_map(|((_, key), fingerprint)| Some((key, waiting(cx, key, fingerprint)?)));
         for (key, entry) in Vec::from_iter(found.take(MOST_AT_ONCE)) {
             cx.tally.count("answers_hastened");
-            self.rested_at = self.rested_at.max(cx.now) + PACE;
+            self.hastening.spend(cx.now, PACE);
             promote(cx, key, &entry);
         }
         // A carrier would ask for a turn for them.

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToApp};
-use harbor_bundle::{Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, ResidentKey, Route, Standing};
+use harbor_bundle::{
+    Allowance, Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, ResidentKey, Route, Standing,
+};
 use harbor_region::{Desk, NodeId, Plan};
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
@@ -46,8 +48,7 @@ pub struct Calls {
     serial: Option<u64>,
     listed: Vec<Mailbox>,
     places: usize,
-    /// A leaky bucket for the calls that were shed, as the time at which it is empty.
-    shed_until: Instant,
+    shedding: Allowance,
 }
 
 struct Held {
@@ -242,7 +243,7 @@ impl Apps {
     /// A copy would add to the jam, so the call itself turns away. It does so only once, and so can't circle.
     fn shed<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, stay: Duration) -> Option<()> {
         (entry.lane == Lane::Emergency && matches!(entry.place, Place::Leaving(_))).then_some(())?;
-        (self.calls.shed_until < cx.now + SHEDDING_GAP * SHED_AT_ONCE).then_some(())?;
+        (self.calls.shedding.owed(cx.now) < SHEDDING_GAP * SHED_AT_ONCE).then_some(())?;
         let (graph, bundle) = (cx.routes.graph().clone(), cx.custody.bundle(cx.now, key)?);
         let mut call = Call::of(&bundle.envelope).filter(Call::is_unmoved)?;
         let journey = |target| Journey { target, lane: Lane::Emergency, sealed_bytes: TYPICAL_CALL_BYTES };
@@ -269,7 +270,7 @@ impl Apps {
         }
         cx.custody.let_go_once_durable(key);
         cx.tally.count("calls_shed");
-        self.calls.shed_until = self.calls.shed_until.max(cx.now) + SHEDDING_GAP;
+        self.calls.shedding.spend(cx.now, SHEDDING_GAP);
         Some(())
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::Train;
-use harbor_bundle::{Deferral, Instant, Mailbox};
+use harbor_bundle::{Allowance, Deferral, Instant, Mailbox};
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
@@ -34,8 +34,8 @@ const MOST_CONVERSATIONS: usize = 28_000;
 
 #[derive(Default)]
 pub struct Order {
-    /// A virtual clock at the pace of a rush, and when it was last seen to be ahead.
-    pace: Instant,
+    /// Texts at the pace of a rush, and when they were last seen to be ahead of it.
+    pace: Allowance,
     rushed_at: Option<Instant>,
     round_ends: Instant,
     /// When the last text falls due, of the rounds before this one and of all.
@@ -50,11 +50,12 @@ impl Order {
     /// Counts a text for the air, with so many apps attached. Drafts that waited in a closed app make no rush.
     pub fn note_text(&mut self, now: Instant, age: Duration, apps: usize) {
         let gap_s = 1.0 / (RUSH_TEXTS_PER_S * (apps + SPARE_APPS) as f64);
-        let ahead = now + Duration::from_secs_f64(RUSH_TEXTS * gap_s + RUSH_S);
+        let burst = Duration::from_secs_f64(RUSH_TEXTS * gap_s + RUSH_S);
         if age < ROUND / 4 {
-            self.pace = (self.pace.max(now) + Duration::from_secs_f64(gap_s)).min(ahead + ROUND / 4);
+            self.pace.spend(now, Duration::from_secs_f64(gap_s));
+            self.pace.forgive_beyond(now, burst + ROUND / 4);
         }
-        if self.pace > ahead {
+        if self.pace.owed(now) > burst {
             self.rushed_at = Some(now);
         }
     }

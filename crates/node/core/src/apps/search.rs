@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, Mailbox};
+use harbor_bundle::{Allowance, Instant, Kind, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
@@ -36,8 +36,8 @@ const OVERHEAD_BYTES: u32 = 12;
 pub struct Searches {
     /// The shelters that each emergency has been copied to, and when that is forgotten.
     made: FxHashMap<(Mailbox, Fingerprint), (Vec<NodeId>, Instant)>,
-    /// When the spares so far will have been paid for.
-    paid: Instant,
+    /// The spares' share of the air.
+    air: Allowance,
 }
 
 impl Searches {
@@ -69,16 +69,16 @@ impl Searches {
             let is_likely =
                 is_unheard && cx.directory.crowds.of(cx.now, entry.to.home).any(|it| it == shelter);
             let most = MOST_SHELTERS * if is_likely { 1 + widenings as usize } else { 1 };
-            let paid = (!cx.routes.reaches(shelter)).then(|| self.paid.max(cx.now) + EACH_BYTE * bytes);
+            let air = (!cx.routes.reaches(shelter)).then(|| self.air.after(cx.now, EACH_BYTE * bytes));
             if searched.len() < most
                 && !searched.contains(&shelter)
-                && paid.is_none_or(|paid| paid - cx.now <= EACH_BYTE * burst_bytes)
+                && air.is_none_or(|air| air.owed(cx.now) <= EACH_BYTE * burst_bytes)
                 && cx.routes.has_route(cx.now, shelter)
                 && original.send_to(cx, shelter)
             {
                 cx.tally.count("searched");
                 searched.push(shelter);
-                self.paid = paid.unwrap_or(self.paid);
+                self.air = air.unwrap_or(self.air);
             }
         }
         self.made.extend((!searched.is_empty()).then_some((name, (searched, until))));

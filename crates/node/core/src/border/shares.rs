@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Deferral, Instant, Kind, Lane, Standing};
+use harbor_bundle::{Allowance, Bundle, Deferral, Kind, Lane, Standing};
 use harbor_carrier::Verdict;
 use harbor_region::CountyCode;
 use harbor_routing::Journey;
@@ -38,13 +38,13 @@ const MOST_NOTE_LEAD: Duration = Duration::from_secs(4500);
 
 #[derive(Default)]
 pub struct Shares {
-    clocks: BTreeMap<(CountyCode, Lane), Instant>,
+    clocks: BTreeMap<(CountyCode, Lane), Allowance>,
     /// For its news, for its refreshes, and for its letters about alerts.
-    notes: BTreeMap<(CountyCode, [bool; 2]), Instant>,
+    notes: BTreeMap<(CountyCode, [bool; 2]), Allowance>,
 }
 
 /// What a clock will read, if the bundle is taken.
-pub struct Charge((CountyCode, Lane), Instant);
+pub struct Charge((CountyCode, Lane), Allowance);
 
 impl Shares {
     /// The verdict on a note that is beyond the neighbour's pace. News waits on the other side. Refreshes would only pile
@@ -53,15 +53,15 @@ impl Shares {
         (bundle.envelope.kind == Kind::Note).then_some(())?;
         let (now, is_refresh) = (cx.now, is_refresh(bundle));
         let is_about_alerts = bundle.envelope.sealed.first() == Some(&ALERT_NOTE_V1);
-        let clock = self.notes.entry((border.theirs, [is_refresh, is_about_alerts])).or_insert(now);
-        let (lead_s, half_s) = ((*clock - now).as_secs(), MOST_NOTE_LEAD.as_secs() / 2);
+        let clock = self.notes.entry((border.theirs, [is_refresh, is_about_alerts])).or_default();
+        let (lead_s, half_s) = (clock.owed(now).as_secs(), MOST_NOTE_LEAD.as_secs() / 2);
         if is_refresh && lead_s > half_s && lead_s - half_s > cx.ties.draw() % half_s {
             return Some(Verdict::Kept);
         }
-        if *clock - now > MOST_NOTE_LEAD {
+        if clock.owed(now) > MOST_NOTE_LEAD {
             return Some(Verdict::Full);
         }
-        *clock = now.max(*clock) + NOTE_BYTE * bundle.envelope.sealed.len() as u32;
+        clock.spend(now, NOTE_BYTE * bundle.envelope.sealed.len() as u32);
         None
     }
 
@@ -74,7 +74,8 @@ impl Shares {
             cx.routes.links_to(border.theirs).max(1)
         };
         let clock = |lane: Lane| (border.theirs, if lane.is_urgent() { Lane::Emergency } else { lane });
-        let lead = |lane| self.clocks.get(&clock(lane)).map_or(Duration::ZERO, |&clock| clock - cx.now);
+        let allowance = |lane| self.clocks.get(&clock(lane)).copied().unwrap_or_default();
+        let lead = |lane| allowance(lane).owed(cx.now);
         if bundle.lane().is_urgent() && lead(bundle.lane()) > MOST_URGENT_LEAD * links {
             bundle.route.standing = Standing::Demoted;
         }
@@ -89,7 +90,7 @@ impl Shares {
             bundle.route.deferral = Deferral::at_least(bundle.age + wait);
         }
         let parts = links * if bundle.lane().is_urgent() { URGENT_PARTS } else { PARTS };
-        Some(Charge(clock(bundle.lane()), cx.now + lead + toll * parts))
+        Some(Charge(clock(bundle.lane()), allowance(bundle.lane()).after(cx.now, toll * parts)))
     }
 
     pub fn charge(&mut self, Charge(clock, reading): Charge) {

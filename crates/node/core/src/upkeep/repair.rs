@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, Lane, Lifetime, Standing};
+use harbor_bundle::{Allowance, Instant, Kind, Lane, Lifetime, Standing};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
@@ -65,11 +65,20 @@ struct Rest {
     until: Second,
 }
 
+/// Repairs' tolls, against a clock that runs only as fast as their share. So a debt from a busy time is paid off faster once
+/// the air is idle.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    tolls: Allowance,
+    clock: Instant,
+    read_at: Instant,
+}
+
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
-    /// Four leaky buckets for links and four for the air, as the tolls that are owed and when that was reckoned.
-    debts: [[(Duration, Instant); 4]; 2],
+    /// Four for links and four for the air.
+    shares: [[Share; 4]; 2],
     /// When a receipt last came that had been long on its way. Others may be behind it.
     slow_receipt_at: Second,
     evidence: Evidence,
@@ -80,7 +89,7 @@ impl Repair {
     pub fn new(now: Instant) -> Self {
         Self {
             reach: Vec::new(),
-            debts: [[(Duration::ZERO, now); 4]; 2],
+            shares: [[Share { read_at: now, ..Share::default() }; 4]; 2],
             slow_receipt_at: Second::default(),
             evidence: Evidence::default(),
             rests: Pages::new(),
@@ -244,15 +253,14 @@ impl Repair {
             false => size == SIZES_BYTES.len(),
         };
         let share = if is_spare { SPARE_SHARE } else { SHARE };
-        // A debt from a busy time is paid off faster once the air is idle.
-        let (debt, reckoned_at) = &mut self.debts[usize::from(is_by_air)][bucket];
-        *debt = debt.saturating_sub((cx.now - std::mem::replace(reckoned_at, cx.now)).mul_f64(share));
-        if *debt > SAVINGS.mul_f64(share) / (1 << entry.tries.min(5)) {
+        let Share { tolls, clock, read_at } = &mut self.shares[usize::from(is_by_air)][bucket];
+        *clock += (cx.now - std::mem::replace(read_at, cx.now)).mul_f64(share);
+        if tolls.owed(*clock) > SAVINGS.mul_f64(share) / (1 << entry.tries.min(5)) {
             return false;
         }
         let whole = Journey { sealed_bytes: journey.sealed_bytes + OVERHEAD_BYTES, ..journey };
         let toll = places.into_iter().map(|target| cx.routes.toll(cx.now, Journey { target, ..whole })).max();
-        *debt += toll.unwrap_or_default();
+        tolls.spend(*clock, toll.unwrap_or_default());
         true
     }
 

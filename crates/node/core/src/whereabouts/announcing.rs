@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Instant, Kind, Lane, Mailbox, Standing};
+use harbor_bundle::{Allowance, Instant, Kind, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::Disk;
@@ -99,8 +99,9 @@ pub struct Announcements {
     last: Audience,
     next_batch: Instant,
     next_urgent: Instant,
-    /// When the urgent batches so far will have left, and when their part of a modem's duty will have paid for them.
-    urgent_paid: [Instant; 2],
+    /// What urgent batches have taken of the air's time, and of their part of a modem's duty.
+    urgent_time: Allowance,
+    urgent_duty: Allowance,
     pub(super) refreshes: Refreshes,
 }
 
@@ -132,7 +133,8 @@ impl Announcements {
             last: (NodeId(0), Hearer::Keeper),
             next_batch: now,
             next_urgent: now,
-            urgent_paid: [now; 2],
+            urgent_time: Allowance::UNUSED,
+            urgent_duty: Allowance::UNUSED,
             refreshes: Refreshes::default(),
         }
     }
@@ -249,7 +251,7 @@ impl Announcements {
     }
 
     fn urgent_lead(&self, now: Instant) -> Duration {
-        (self.urgent_paid[1].max(now) - now) / URGENT_DIVISOR
+        self.urgent_duty.owed(now) / URGENT_DIVISOR
     }
 
     fn review_entrusted<D>(&mut self, cx: &Context<D>) {
@@ -346,10 +348,9 @@ impl Announcements {
         let share = if rank == Rank::News { NEWS_SHARE } else { REFRESH_SHARE };
         self.next_batch = self.next_batch.max(now) + toll.div_f64(share);
         if is_urgent {
-            let [sent, paid] = self.urgent_paid.map(|at| at.max(now));
-            self.urgent_paid =
-                [sent + (2 * airtime).clamp(toll / URGENT_HASTE, toll), paid + toll * URGENT_DIVISOR];
-            self.next_urgent = now + (self.urgent_paid[0] - now).saturating_sub(URGENT_BURST);
+            self.urgent_time.spend(now, (2 * airtime).clamp(toll / URGENT_HASTE, toll));
+            self.urgent_duty.spend(now, toll * URGENT_DIVISOR);
+            self.next_urgent = self.urgent_time.allows_at(URGENT_BURST).max(now);
         }
     }
 }

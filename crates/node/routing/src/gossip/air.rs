@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
+use harbor_bundle::{Allowance, Instant};
 use harbor_carrier::{Capacity, Urgency};
 
 use super::fiber::FiberNews;
@@ -101,10 +101,10 @@ pub(crate) struct Air {
     loads_due: Option<Instant>,
     /// Each with when it is next said, and how often it has yet to be.
     challenges: BTreeMap<Hop, (Challenge, Instant, u8)>,
-    /// Leaky buckets, as the times at which they are empty: this port's two shares of its duty, and the segment's time.
-    duty_used_until: Instant,
-    fresh_used_until: Instant,
-    time_used_until: Instant,
+    /// This port's two shares of its duty, and the segment's time.
+    duty_used: Allowance,
+    fresh_used: Allowance,
+    time_used: Allowance,
     /// For other mail, and for an emergency.
     next_retelling: [Instant; 2],
     /// When each fact was last said promptly for one.
@@ -240,7 +240,7 @@ impl Air {
 
     pub fn count_heard(&mut self, now: Instant, graph: &Graph, bytes: usize) {
         let airtime_s = (bytes as f64 + RIDING_BYTES) / graph.segment(self.port).bytes_per_s;
-        self.time_used_until = self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / SHARE);
+        self.time_used.spend(now, Duration::from_secs_f64(airtime_s / SHARE));
     }
 
     /// When this port's shares of its duty allow prompt news, fresh facts, other news of faults, and prices. A window's share may go at once.
@@ -250,12 +250,12 @@ impl Air {
             _ => LINGER,
         };
         [
-            (self.fresh_used_until, PROMPT_WINDOWS * window),
-            (self.fresh_used_until, window),
-            (self.duty_used_until, 2 * window),
-            (self.duty_used_until, window / 2),
+            (self.fresh_used, PROMPT_WINDOWS * window),
+            (self.fresh_used, window),
+            (self.duty_used, 2 * window),
+            (self.duty_used, window / 2),
         ]
-        .map(|(used_until, ahead)| Instant::ZERO + (used_until - (Instant::ZERO + ahead)))
+        .map(|(used, ahead)| used.allows_at(ahead))
     }
 
     /// When there is air for a fact.
@@ -302,7 +302,8 @@ impl Air {
         let challenge =
             self.challenges.values().map(|&(_, at, _)| (at.max(prompt_from), Urgency::Prompt)).min();
         let fact = first.zip(Some(if is_prompt { Urgency::Prompt } else { Urgency::Routine }));
-        let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
+        let loads =
+            self.loads_due.map(|at| (at.max(loads_from).max(self.time_used.paid_at()), Urgency::Routine));
         fact.into_iter().chain(challenge).chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
     }
 
@@ -386,7 +387,7 @@ impl Air {
             }
         }
         // A port's own word is what its neighbours need most, so it has the same allowance as faults.
-        let may_relay = loads_from.max(self.time_used_until) <= now;
+        let may_relay = loads_from.max(self.time_used.paid_at()) <= now;
         if may_relay || facts_from <= now && self.moved.iter().any(|&(_, is_exact)| is_exact) {
             let worthy =
                 self.sift_loads(now, topology).into_iter().filter(|(_, report)| may_relay || report.is_exact);
@@ -406,8 +407,8 @@ impl Air {
         }
         let duty = segment.airtime(bytes).mul_f64(segment.bytes_per_s / segment.lasting_bytes_per_s());
         let fresh = duty.mul_f64(fresh_bytes as f64 / (bytes - HEADER_BYTES) as f64);
-        self.fresh_used_until = self.fresh_used_until.max(now) + fresh.div_f64(FRESH_SHARE);
-        self.duty_used_until = self.duty_used_until.max(now) + duty.saturating_sub(fresh).div_f64(SHARE);
+        self.fresh_used.spend(now, fresh.div_f64(FRESH_SHARE));
+        self.duty_used.spend(now, duty.saturating_sub(fresh).div_f64(SHARE));
         self.count_heard(now, graph, bytes);
         self.fiber.count(now, topology, &message, true, jitter);
         Some(message.encode())

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Allowance, Instant};
 use harbor_carrier::Segment;
 
 use crate::graph::{Graph, Hop, PortId};
@@ -38,7 +38,7 @@ struct Share {
 /// What a channel has used of a share.
 #[derive(Default)]
 struct Bucket {
-    empty_at: Instant,
+    used: Allowance,
     /// When this node may next tell news. What the channel has heard before waits until the bucket is empty, or the
     /// many members who repeat would leave no turn to the few who have something new.
     news_from: Instant,
@@ -49,10 +49,11 @@ impl Bucket {
     fn fill(&mut self, now: Instant, share: &Share, segment: &Segment, bytes: usize, jitter: f64) {
         let [cost, burst] = [bytes, share.burst_bytes].map(|it| segment.airtime(it).div_f64(share.of_time));
         // A debt has a limit, or a member that hears many hidden speakers would never speak.
-        self.empty_at = (self.empty_at.max(now) + cost).min(now + 4 * burst);
+        self.used.spend(now, cost);
+        self.used.forgive_beyond(now, 4 * burst);
         let turn = share.spread.mul_f64(jitter);
-        self.news_from = now + (self.empty_at - now).saturating_sub(burst) + turn;
-        self.repeats_from = self.empty_at + turn;
+        self.news_from = self.used.allows_at(burst).max(now) + turn;
+        self.repeats_from = self.used.paid_at() + turn;
     }
 }
 

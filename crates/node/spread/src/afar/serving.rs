@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_alert::LARGEST_BYTES;
-use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
+use harbor_bundle::{Allowance, Instant};
 use harbor_region::NodeId;
 
 use super::{Answer, Ask, List, MOST_LISTED, milliseconds};
@@ -32,8 +32,7 @@ pub(super) struct Serving {
     /// A gateway has a new token after each start.
     followers: BTreeMap<(NodeId, [u8; 8]), Follower>,
     looks_at: Option<Instant>,
-    /// When the answers so far will have been paid for.
-    paid_at: Instant,
+    answers: Allowance,
 }
 
 struct Follower {
@@ -97,8 +96,8 @@ impl Serving {
         due.sort_by_key(|(_, it)| (it.digest == Some(digest), it.heard_at));
         let mut answers = Vec::new();
         for (&(node, token), follower) in due {
-            if self.paid_at > now + MOST_LEAD {
-                self.looks_at = Some(now + (self.paid_at - (now + MOST_LEAD)).max(GATHERING));
+            if self.answers.owed(now) > MOST_LEAD {
+                self.looks_at = Some(now + (self.answers.allows_at(MOST_LEAD) - now).max(GATHERING));
                 break;
             }
             let (lacks, has) = (std::mem::take(&mut follower.lacks), follower.has.replace(ids.clone()));
@@ -113,7 +112,8 @@ impl Serving {
             }
             let list = (follower.digest.replace(digest) != Some(digest)).then(|| list.clone());
             bytes += ANSWER_BYTES + ENTRY_BYTES * list.as_ref().map_or(0, |it| it.alerts.len());
-            (self.paid_at, follower.is_asking) = (self.paid_at.max(now) + BYTE_TIME * bytes as u32, false);
+            self.answers.spend(now, BYTE_TIME * bytes as u32);
+            follower.is_asking = false;
             answers.push((node, Answer { token, as_of_ms: follower.clock_ms(now), digest, list, alerts }));
         }
         answers

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
+use harbor_bundle::{Allowance, Instant};
 use harbor_carrier::{Segment, Urgency};
 use harbor_region::NodeId;
 use harbor_routing::Graph;
@@ -78,8 +78,7 @@ pub struct Air {
     provoked_at: BTreeMap<NodeId, Instant>,
     /// The neighbours that have been heard since the last new bulletin.
     heard: BTreeSet<NodeId>,
-    /// A leaky bucket, as the time at which it is empty.
-    rested_at: Instant,
+    time_used: Allowance,
     rescues_at: Instant,
     /// From when a summary again says how long this node has been running.
     stamps_at: Instant,
@@ -149,7 +148,7 @@ impl Air {
             page_after: None,
             provoked_at,
             heard: BTreeSet::new(),
-            rested_at: now,
+            time_used: Allowance::UNUSED,
             rescues_at: now,
             stamps_at: now,
             clock_at: None,

@@ -144,7 +144,7 @@ impl Air {
     }
 
     pub(super) fn ready_at(&self, offer: &Offer) -> Instant {
-        let rested_at = Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(BURST * TIME_SHARE);
+        let rested_at = self.time_used.allows_at(BURST * TIME_SHARE);
         if offer.is_asked { offer.at.max(rested_at) } else { offer.at }
     }
 
@@ -164,7 +164,7 @@ impl Air {
         (offer.symbols, offer.election) = (offer.symbols - 1, None);
         self.offers.retain(|offer| offer.symbols > 0);
         let airtime = self.frame.mul_f64(bytes.len() as f64 / self.room_bytes as f64);
-        self.rested_at = self.rested_at.max(now) + airtime * TIME_SHARE;
+        self.time_used.spend(now, airtime * TIME_SHARE);
         Some((bytes, is_alert))
     }
 }

@@ -10,7 +10,7 @@ use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
 
-use super::allowance::Allowance;
+use super::allowance::AlertShare;
 use super::{Change, Record, Rejection};
 use crate::bulletin::Bulletin;
 use crate::clocks::{Clocks, excess_s};
@@ -71,11 +71,11 @@ fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
 #[derive(Clone, Copy)]
 struct Allowances {
     /// For new alerts, and for old ones.
-    air: [Allowance; 2],
-    intake: Allowance,
+    air: [AlertShare; 2],
+    intake: AlertShare,
 }
 
-const FRESH: Allowances = Allowances { air: [Allowance::AIR; 2], intake: Allowance::INTAKE };
+const FRESH: Allowances = Allowances { air: [AlertShare::AIR; 2], intake: AlertShare::INTAKE };
 
 pub struct Alerts {
     ledger: Ledger<Held>,

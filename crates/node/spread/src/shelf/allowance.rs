@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Allowance, Instant};
 
 /// A key may put this much on the air in a period, and as much again at once after a quiet one. That is 30 alerts of
 /// 360 characters, and about 1% of a channel of 3 kbit/s.
@@ -13,23 +13,22 @@ const PERIOD: Duration = Duration::from_secs(3600);
 /// What the headers of its frames add to an alert.
 const FRAMING_BYTES: u32 = 60;
 
-/// A leaky bucket.
 #[derive(Clone, Copy)]
-pub struct Allowance {
+pub struct AlertShare {
     bytes: u32,
-    empty_at: Instant,
+    used: Allowance,
 }
 
-impl Allowance {
-    pub const AIR: Self = Self { bytes: AIR_BYTES, empty_at: Instant::ZERO };
-    pub const INTAKE: Self = Self { bytes: INTAKE_BYTES, empty_at: Instant::ZERO };
+impl AlertShare {
+    pub const AIR: Self = Self { bytes: AIR_BYTES, used: Allowance::UNUSED };
+    pub const INTAKE: Self = Self { bytes: INTAKE_BYTES, used: Allowance::UNUSED };
 
     /// When it next allows an alert of any size.
     pub fn allows_at(self, now: Instant) -> Instant {
-        now + (self.empty_at - now).saturating_sub(PERIOD)
+        self.used.allows_at(PERIOD).max(now)
     }
 
     pub fn spend(&mut self, at: Instant, packed_bytes: usize) {
-        self.empty_at = self.empty_at.max(at) + PERIOD * (packed_bytes as u32 + FRAMING_BYTES) / self.bytes;
+        self.used.spend(at, PERIOD * (packed_bytes as u32 + FRAMING_BYTES) / self.bytes);
     }
 }

@@ -1,6 +1,10 @@
 //! Removals and flags: changes that nobody waits for, which ride on the next write and sync. Unhurried records do too, if
 //! that comes soon.
 
+use std::time::Duration;
+
+use harbor_bundle::{Allowance, Instant};
+
 use super::Store;
 use crate::format::{self, CENSUS_ENTRY_BYTES, Frame, RECORD_OVERHEAD_BYTES};
 use crate::log::BLOCK_BYTES;
@@ -18,7 +22,7 @@ const UNHURRIED_MS: u64 = 50;
 /// For the same reason, a quick disk that is kept busy syncs no more often than a card does. It is busy once it has run so
 /// many syncs ahead of half that rate. See journal/turns.md.
 const SYNC_GAP_MS: u64 = 30;
-const MOST_SYNCS_AHEAD: u64 = 16;
+const MOST_SYNCS_AHEAD: u32 = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Lazy {
@@ -30,8 +34,7 @@ pub(super) struct Lazy {
     /// When to sync, if no put has done so by then.
     pub sync_ms: Option<u64>,
     spaces_syncs: bool,
-    /// A leaky bucket of syncs, as the time at which it is empty.
-    rested_ms: u64,
+    syncs: Allowance,
     /// Nothing small is written until then.
     held_until_ms: u64,
 }
@@ -55,11 +58,13 @@ impl<D: Disk> Store<D> {
     }
 
     pub(super) fn note_sync(&mut self, now_ms: u64) {
-        let Lazy { spaces_syncs, rested_ms, held_until_ms, .. } = &mut self.lazy;
-        let busy_ms = 2 * SYNC_GAP_MS * MOST_SYNCS_AHEAD;
-        *rested_ms = ((*rested_ms).max(now_ms) + 2 * SYNC_GAP_MS).min(now_ms + 2 * busy_ms);
-        *held_until_ms =
-            if *spaces_syncs && *rested_ms > now_ms + busy_ms { now_ms + SYNC_GAP_MS } else { 0 };
+        let Lazy { spaces_syncs, syncs, held_until_ms, .. } = &mut self.lazy;
+        let (now, each) =
+            (Instant::ZERO + Duration::from_millis(now_ms), Duration::from_millis(2 * SYNC_GAP_MS));
+        let busy = each * MOST_SYNCS_AHEAD;
+        syncs.spend(now, each);
+        syncs.forgive_beyond(now, 2 * busy);
+        *held_until_ms = if *spaces_syncs && syncs.owed(now) > busy { now_ms + SYNC_GAP_MS } else { 0 };
     }
 
     /// When what has changed may be written. Two blocks waste little.
