@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use bitflags::bitflags;
 use bytes::{Buf, BufMut, Bytes};
 use harbor_bundle::{
     Bundle, Counting, Deferral, Envelope, Kind, Lifetime, Mailbox, ReaderCheck, ResidentKey, Route, Standing,
@@ -50,14 +51,20 @@ const SENDER_BYTES: usize = 8;
 /// Milliseconds of uptime. Six bytes last 8,000 years.
 const UPTIME_BYTES: usize = 6;
 
-const HAS_SENDER: u8 = 1;
-const OVERLAND: u8 = 2;
-const RETURNED: u8 = 4;
-const STANDS_ALONE: u8 = 8;
-const WAITS_FOR_AIR: u8 = 16;
-const PASSES_ALONE: u8 = 32;
-const INHERITED: u8 = 64;
-const HAS_READER: u8 = 128;
+bitflags! {
+    /// The second byte of a bundle's record.
+    #[derive(Clone, Copy, PartialEq, Eq)]
+    struct Flags: u8 {
+        const HAS_SENDER = 1;
+        const OVERLAND = 2;
+        const RETURNED = 4;
+        const STANDS_ALONE = 8;
+        const WAITS_FOR_AIR = 16;
+        const PASSES_ALONE = 32;
+        const INHERITED = 64;
+        const HAS_READER = 128;
+    }
+}
 
 /// Why a bundle that was let into a crowded store does not count against other mail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,21 +143,26 @@ impl Record {
         is_long(envelope.to, route.target, route.trail)
     }
 
+    fn flags(&self) -> Flags {
+        let mut flags = match self.exemption {
+            Exemption::None => Flags::empty(),
+            Exemption::WaitsForAir => Flags::WAITS_FOR_AIR,
+            Exemption::PassesAlone => Flags::PASSES_ALONE,
+            Exemption::Inherited => Flags::INHERITED,
+        };
+        flags.set(Flags::HAS_SENDER, self.sender.is_some());
+        flags.set(Flags::OVERLAND, self.bundle.route.overland);
+        flags.set(Flags::RETURNED, self.has_returned);
+        flags.set(Flags::STANDS_ALONE, self.stands_alone);
+        flags.set(Flags::HAS_READER, self.bundle.route.reader.is_some());
+        flags
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let Bundle { envelope, route, age } = &self.bundle;
-        let flag = |flag: u8, set: bool| if set { flag } else { 0 };
         let mut out = Vec::with_capacity(header_bytes(true) + envelope.sealed.len());
         out.put_u8(if self.has_long_header() { LONG_BUNDLE_V1 } else { BUNDLE_V2 });
-        out.put_u8(
-            flag(HAS_SENDER, self.sender.is_some())
-                | flag(OVERLAND, route.overland)
-                | flag(RETURNED, self.has_returned)
-                | flag(STANDS_ALONE, self.stands_alone)
-                | flag(WAITS_FOR_AIR, self.exemption == Exemption::WaitsForAir)
-                | flag(PASSES_ALONE, self.exemption == Exemption::PassesAlone)
-                | flag(INHERITED, self.exemption == Exemption::Inherited)
-                | flag(HAS_READER, route.reader.is_some()),
-        );
+        out.put_u8(self.flags().bits());
         out.put_u32(self.fingerprint.0);
         // Rounded up, so that nothing expires early.
         out.put_uint(self.written.as_micros().div_ceil(1000) as u64, UPTIME_BYTES);
@@ -190,7 +202,7 @@ impl Record {
     /// The record with its sealed bytes left out, and those bytes.
     pub fn decode_header(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let &[version @ (BUNDLE_V1 | BUNDLE_V2 | LONG_BUNDLE_V1), flags, ..] = bytes else { return None };
-        let is_first_version = version == BUNDLE_V1;
+        let (flags, is_first_version) = (Flags::from_bits_retain(flags), version == BUNDLE_V1);
         let exit_bytes = if is_first_version { EXIT_BYTES } else { 0 };
         let (header, rest) = bytes.split_at_checked(HEADER_BYTES + exit_bytes)?;
         let mut fields = &header[2..];
@@ -201,7 +213,7 @@ impl Record {
         let mut target = NodeId::numbered(fields.get_u16());
         let [kind, lifetime, standing, deferral, redirects, reader @ ..]: [u8; 7] =
             fields[exit_bytes..].try_into().ok()?;
-        let reader = (flags & HAS_READER != 0).then_some(ReaderCheck(reader));
+        let reader = flags.contains(Flags::HAS_READER).then_some(ReaderCheck(reader));
         let (long_part, rest) =
             if version == LONG_BUNDLE_V1 { rest.split_first_chunk()? } else { (&[0; LONG_PART_BYTES], rest) };
         let mut long_part = long_part.as_slice();
@@ -209,15 +221,15 @@ impl Record {
             node.0 |= u32::from(long_part.get_u16()) << u16::BITS;
         }
         let trail = Trail { crossings: long_part.get_u8(), ..Trail::NONE };
-        let (sender, sealed) = match flags & HAS_SENDER {
-            0 => (None, rest),
-            _ => rest.split_first_chunk().map(|(sender, sealed)| (Some(Sender(*sender)), sealed))?,
+        let (sender, sealed) = match flags.contains(Flags::HAS_SENDER) {
+            false => (None, rest),
+            true => rest.split_first_chunk().map(|(sender, sealed)| (Some(Sender(*sender)), sealed))?,
         };
         let kind =
             *Kind::ALL.get(usize::from(kind)).filter(|&&kind| kind != Kind::Note || sender.is_none())?;
         let standing = *Standing::ALL.get(usize::from(standing))?;
         let (deferral, overland) =
-            (Deferral(if is_first_version { 0 } else { deferral }), flags & OVERLAND != 0);
+            (Deferral(if is_first_version { 0 } else { deferral }), flags.contains(Flags::OVERLAND));
         let (_, redirects) = Counting::split(redirects);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
@@ -230,12 +242,12 @@ impl Record {
                 fingerprint,
                 written,
                 sender,
-                has_returned: flags & RETURNED != 0,
-                stands_alone: flags & STANDS_ALONE != 0,
-                exemption: match flags & (WAITS_FOR_AIR | PASSES_ALONE | INHERITED) {
-                    WAITS_FOR_AIR => Exemption::WaitsForAir,
-                    PASSES_ALONE => Exemption::PassesAlone,
-                    INHERITED => Exemption::Inherited,
+                has_returned: flags.contains(Flags::RETURNED),
+                stands_alone: flags.contains(Flags::STANDS_ALONE),
+                exemption: match flags & (Flags::WAITS_FOR_AIR | Flags::PASSES_ALONE | Flags::INHERITED) {
+                    Flags::WAITS_FOR_AIR => Exemption::WaitsForAir,
+                    Flags::PASSES_ALONE => Exemption::PassesAlone,
+                    Flags::INHERITED => Exemption::Inherited,
                     _ => Exemption::None,
                 },
                 is_first_version,
