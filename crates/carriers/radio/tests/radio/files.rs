@@ -126,6 +126,19 @@ fn an_answer_to_an_earlier_handover_releases_no_restored_file() {
     assert_eq!(rig.hosts[1].delivered.len(), 2);
 }
 
+/// The last answer is lost, and the batch is given up. The neighbour may hand the file back before it is resumed.
+#[test]
+fn an_answer_to_an_earlier_handover_releases_no_shelved_file() {
+    let mut rig = Rig::pair(1, |channel| (channel.duty, channel.loss) = (1.0, 0.0));
+    rig.send(0, 1, Kind::Bulk, 15_000);
+    assert!(rig.run_until(secs(300), |rig| !rig.hosts[1].arrived.is_empty()));
+    set_faded(&mut rig, true);
+    assert!(rig.run_until(secs(600), |rig| !rig.hosts[0].returned.is_empty()));
+    set_faded(&mut rig, false);
+    assert!(rig.run_until(secs(900), |rig| !rig.hosts[0].handed.is_empty()));
+    assert_eq!(rig.hosts[1].delivered.len(), 2);
+}
+
 #[test]
 fn remnants_of_version_2_are_read_unless_they_are_damaged() {
     let samples: [&[u8]; 2] =
