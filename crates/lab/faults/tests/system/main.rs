@@ -23,6 +23,7 @@ mod lifetimes;
 mod lost_counties;
 mod mirrors;
 mod much_fiber;
+mod open_delays;
 mod open_trials;
 mod partings;
 mod plaintext;
