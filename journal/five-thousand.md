@@ -91,3 +91,8 @@ A county that needs thousands of modems was not tried. Its whole storm would cos
 With the plan of 5,000, a radio node has 7.6 MB of its own and starts in about 0.14 s, so neither is the limit.
 
 The lab's apps stay at a gateway that has lost power. So two machines of eleven that are down for 10 s hold up 1.5% of the burst, and the p99 of all messages can't be under that. On those 76 processes, with a third of them down for 10 s, it was 5.2 s for all and 0.04 s where the home kept its power.
+
+### The question for several machines
+
+On one machine of 32 cores, 2,000 nodes keep every promise with a fifth of them killed at the peak. But a kill keeps unsynced writes, and this release spaces its syncs and lets some writes wait for another's. That machine also has neither the cores nor the open files for 5,000.
+So do 5,000 nodes keep every promise when two machines really lose power at the peak, does the region drain, and how long does "Saved" take on 88 cores? The target names those cores, and the earlier runs had eleven machines of 8, with five of 4 for the apps. We keep that layout, so that the figures can be compared. From the 2,000 we expect "Saved" to miss by seconds.
