@@ -171,6 +171,26 @@ fn emergencies_cross_a_dark_district_whose_radios_are_hidden_from_each_other() {
     }
 }
 
+/// A dark district's 1,000 residents all walk within a minute, and then its gateways return. Their notes fill the channel.
+#[test]
+#[should_panic(expected = "stalled is")]
+fn known_issue_emergencies_pass_the_notes_of_a_crowd_that_moves_within_a_minute() {
+    let ring = [(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI), (3, 0, WIFI), (24, 25, WIFI)];
+    let mut story = Story::new([24, 24], &ring, &[&Vec::from_iter(0..24), &[24, 25, 4, 5, 6, 7]]);
+    story.region.equip(ModemKind::Sx1262);
+    story.crowd = (0..4).cycle().take(1000).chain([25; 40]).collect();
+    (0..4).for_each(|gateway| story.outage(gateway, [60, 140]));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for who in 3..1003 {
+        story.go(rng.random_range(70..120), ResidentId(who), rng.random_range(4..24));
+    }
+    for count in 0..40 {
+        let pair = [1003 + count, 3 + count].map(ResidentId);
+        story.send_as(Class::Emergency, 70 + 2 * u64::from(count), pair, 60);
+    }
+    story.play(HOUR_S, &LIMITS);
+}
+
 /// The accusers of a relay are both gone for good, and it returns with an empty disk.
 #[test]
 fn a_relay_that_returns_is_used_although_its_accusers_never_do() {
