@@ -111,7 +111,7 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [rounds](rounds.md): Taking turns where a hub hears every member
 - [beat](beat.md): Ending long turns together where no member hears all others
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other
-- [turns](turns.md): Whose texts go next on a crowded channel
+- [whose-turn](whose-turn.md): Whose texts go next on a crowded channel
 - [short-frames](short-frames.md): Shortening the frames around an emergency
 - [side-turns](side-turns.md): A frequency and a rate for each turn, and what honest physics changed
 - [lost-frames](lost-frames.md): Where an emergency's time goes, and what a lost frame costs it

@@ -77,7 +77,7 @@ At 9929fcf, whole runs of `storm` seeds 51 to 56 gave 3.4, 3.5, 4.1, 3.9, 4.2 an
 
 ## Ordinary texts
 
-[turns.md](turns.md) has the later trials.
+[whose-turn.md](whose-turn.md) has the later trials.
 
 The burst's p99 depends on its texts going before those that were sent later. The first design kept a table of what each member
 had waiting. Now a request says how overdue its first text is, and the others take later slots the newer theirs are.
