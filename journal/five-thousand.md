@@ -2,7 +2,7 @@
 
 ## The problem
 
-`front` on `shore` with 5,000 nodes should play its first hour in half an hour, `storm` should take 4,000 s of processor time, and `harbor design` should finish 5,000 sites in 15 minutes. None had been played. **The design now does. The front still misses, and the whole storm was not played again.**
+`front` on `shore` with 5,000 nodes should play its first hour in half an hour, `storm` should take 4,000 s of processor time, and `harbor design` should finish 5,000 sites in 15 minutes. None had been played. **The design now does, and the front still misses.** On real processes, 5,000 nodes keep every promise, and "Saved" misses widely.
 
 Unless a figure says otherwise, it is one run of a development build on 32 cores with a load of 60 to 150.
 
@@ -92,7 +92,60 @@ With the plan of 5,000, a radio node has 7.6 MB of its own and starts in about 0
 
 The lab's apps stay at a gateway that has lost power. So two machines of eleven that are down for 10 s hold up 1.5% of the burst, and the p99 of all messages can't be under that. On those 76 processes, with a third of them down for 10 s, it was 5.2 s for all and 0.04 s where the home kept its power.
 
+### 750 and 2,000 nodes on one machine
+
+These are single runs of release builds, with `sx1262`, on an AMD EPYC of 32 cores that had no other work. The new build is from before the last day's fixes. Both the reference judge and `harbor check` read each history. [experiments/large-runs](../experiments/large-runs/README.md) has the commands.
+The three stories of 750 nodes shared the machine, with their bursts one after the other.
+
+| story, and seed | promises | left at the end | emergencies by radio: p50, p99 and slowest, s | stalls |
+| --- | --- | --- | --- | --- |
+| `storm`, 12101, until all had settled at second 822 | Held | Nothing | 0.9, 4.0, 6.8 | 0 |
+| `storm-crashes`, 12102, with `--paths usual --side 16` and 640 more kills, to second 680 | Held | 5 unshown, 73 unsettled | 0.6, 11.9, 238 | **1** |
+| `calls`, 12103, with two districts dead from second 90 to 170, to second 280 | Held | The fiber was still cut | 0.8, and over 1% unshown | **42**, and 24 with 0.6.0 |
+
+- **In `storm`,** the slowest message that needs no radio took 12.4 s, and "Saved" 0.8 s at p99. The host kept that machine's processors waiting for 373 s in all, and we did not trace either figure.
+- **With side turns,** no modem passed its duty. That shows little, as the busiest sent for 48 s of its 360. The kills fell at fixed times and were not aimed at turns, but a fifth of the airtime was not at home. The stalled emergency had to cross the whole map. Its record was not kept, and the simulator had no stall with that story's emergencies alone, so it is not traced.
+- **The dead districts fail the stall check.** [stalls.md](stalls.md#a-crowd-that-moves-within-a-minute) has the cause.
+
+For 2,000 nodes, seven `harbor run`s shared the machine as several machines would. The story is `storm` with satellites, 200,000 residents and seed 12104, cut to its first minute of burst. One part with 400 nodes was killed at second 60, and started again at 70. Every promise held up to the end at second 120.
+
+| | 0.6.0 | new |
+| --- | --- | --- |
+| Nodes' and apps' time for a message, with their start, ms | 3.3 | 3.4 |
+| Flash for a message, KB | 8.3 | 7.2 |
+| "Saved", median and p99, s | 2.9, 32 | 1.6, 31 |
+| Its p99 in each district that stayed up, s | 13 to 15 | 6 to 11 |
+
+**On a full machine the new build is no cheaper.** We infer that a starved node of 0.6.0 already gathers its inputs and syncs, which is most of what the new one saves. Its 10,000 messages a second need about 34 cores at that cost, before the emulator.
+
 ### The question for several machines
 
 On one machine of 32 cores, 2,000 nodes keep every promise with a fifth of them killed at the peak. But a kill keeps unsynced writes, and this release spaces its syncs and lets some writes wait for another's. That machine also has neither the cores nor the open files for 5,000.
 So do 5,000 nodes keep every promise when two machines really lose power at the peak, does the region drain, and how long does "Saved" take on 88 cores? The target names those cores, and the earlier runs had eleven machines of 8, with five of 4 for the apps. We keep that layout, so that the figures can be compared. From the 2,000 we expect "Saved" to miss by seconds.
+
+### The run
+
+It was `storm --nodes 5000 --satellites 0.1` with seed 12105, on 5,001 processes of the same build, played once to its end at second 900. The machines were virtual AMD EPYCs, whose speeds differ and whose traffic is tunnelled on their own cores. Each machine with nodes also emulated their links and channels.
+Two of them, with 910 nodes, lost power at seconds 93 and 95, and were given their command again 10 s later.
+
+| | this run | [the last one](slow-machines.md#the-third-run), with another seed and later power losses |
+| --- | --- | --- |
+| Promises | **All held,** by both judges | All held |
+| Sent, and refused | 3,059,901 and 12,624 | |
+| Saved and unshown at second 900 | 57,325, and no emergency among them | 14,906 |
+| "Saved": median and p99, s | 1.4 and **87**, against a target of 0.25 | 55 at p99 |
+| The burst's emergencies by radio: p50 and p99, s | 39 and 193 | 6.5 and 137 |
+| Stalls | 1,017, of up to 255 s | Not checked |
+| The largest node, MB | 76 | 61 |
+
+So it is worse than the last run, though two single runs on different machines are no clean pair. These are the p99s of "Saved", by where the sender's district was played.
+
+| districts | p99, s | what bounds it |
+| --- | --- | --- |
+| 84 on machines that stayed up | 0.6 to 9, and about 1 in most | Processors. Every machine with nodes was 87 to 97% busy in the burst, so no district met the target |
+| 36 on the two that lost power | 64 to 87 | The outage. Both were only 16% busy from second 100 to 150, so the lab took about a minute to start their nodes again. It reads the whole timeline several times first |
+| 40 whose apps shared one machine, and 40 on another | 68 in most, and 89 | We infer the lab's apps, as the waits are alike within each group, and change just where the apps' machine does. We failed to fetch those machines' counters |
+
+So the figure of 87 s is mostly the lab's, but the target would be missed without it. At 3.4 ms, the burst needs 85 of the 88 cores before the emulator. It needs the 1.5 ms that [a turn](turns.md) has not reached.
+
+Every message that had no receipt at the end was from or for a radio node, and about 290 a second were still being shown. But the machines stayed 59 to 97% busy to the end, against 13 to 34% before the cut. **We did not find what they were doing,** and that is the first thing to profile.

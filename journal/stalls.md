@@ -211,6 +211,25 @@ The target is for means of three fresh seeds with all messages. The machine was 
 
 **On real processes.** We played `calls` with 250 nodes, 8,000 residents and 2% of the texts, on a machine that other work kept full. All gateways of two districts died at second 90, one of them with a desk, half of their people walked to radio nodes, and they returned at 200. Every promise held and the check found no stall. The slowest took 90 s from its opening, which other emergencies' airtime excuses.
 
+## A crowd that moves within a minute
+
+**The whole of that story fails on 750 processes.** It is `calls` with 40,000 residents and all its texts. All gateways of the busiest desk's district and of the most populous other one die at second 90, and return at 170. Half of their people, 2,756 in all, walk to 40 radio nodes within 50 s. By the end at second 280, every promise held, but 42 emergencies and calls had waited for over a minute with a way open. With 0.6.0 it was 24. Each is one run.
+
+The simulator repeats it with the emergencies alone, and with the same slowest one. Played on for an hour, that story shows them all, and the slowest waits for 768 s. A trace of one of the two channels has it full from second 110 to the end, mostly with long batches in the emergencies' lane. Those that we read were notes, of one resident each.
+
+Each shelter keeps to its own share of the air, but twenty share the channel. A note joins the emergencies after 10 s, and yields to them only within its own node's queue. The tests above spread their 1,000 walkers over ten minutes, so they never met this.
+
+| trial, to second 280, with one seed | stalls |
+| --- | --- |
+| As it is | 44 |
+| Nobody walks | 0 |
+| Notes join the emergencies only after 300 s | 25 |
+| A node hastens a note every 15 s, in place of 2 | 29 |
+| A shelter says at once that it is crowded, in place of sending lone notes | 23 |
+| The first of those, and a shelter is crowded after a tenth as many notes | 28 |
+
+[Those switches](../experiments/large-runs/notes.patch) only halve it, so the lane is not the whole cause, and none was kept. We did not trace the rest. A share for the whole channel, and notes that merge on their way, were not tried. `known_issue_emergencies_pass_the_notes_of_a_crowd_that_moves_within_a_minute` shows it on 26 nodes in a few seconds.
+
 ## What is left
 
 Where no member is a hub, no poll is counted for another, as it may have been spoiled at its addressee.

@@ -84,3 +84,15 @@ A part that looks at some state unasked can miss a change of it. Two things guar
 - **Putting off the write of a removal.** A process that is killed would then bring delivered mail back. Only the sync waits.
 - **Never waiting for an append,** as an earlier trial did. A full disk would then show only at the sync. So a large append, and any on a disk that is short of room or has failed, is still waited for.
 - **Letting a receipt wait that has come by radio.** Its sender holds the channel until the answer.
+
+## The five changes, and what each gained
+
+The plan for a cheaper gateway had five changes. Most figures here are single runs of development builds on a busy machine.
+
+| change | was it built? | its gain by itself |
+| --- | --- | --- |
+| A turn costs what changed | In part. Parts sleep, but riders, desks and whereabouts have no naps of their own, and new routes still have the sweep visit all mail | Unknown. With the disk's changes, the simulator saved 15% and the nodes 10%. Spacing the syncs, alone, took flash from 11.6 to 8.1 KB. Gathered turns were built and lost |
+| [A text is one exchange](door-of-a-shelter.md#one-exchange-for-a-text), with shorter traces | Yes, for homes that IP reaches. A text for the radios is still two | Unknown. With the door's changes, a flood went 1.6 times as fast, for the same processor time. A trace has 27 B in place of 90 |
+| [A phone that attaches sends a digest](shelter-flood.md) | Yes | None was seen at first: a restart took 4.5 s of processor time against 4.1, with other changes. Once digests waited for the mirror's rolls, that step alone took a restart from 15.5 to 8.7 s |
+| [A flood slows admission](shelter-flood.md) | Yes | Not measured apart. With the lists and the digest, 2 of 40,040 messages were first saved on one machine, in place of 14,836 |
+| [A link's change doesn't search the whole map](large-routes.md#mending-a-search) | Yes. New prices still do | `front` on 2,000 nodes took 197 s of processor time in place of 246. Its three parts were not measured apart |

@@ -40,10 +40,10 @@ def kills(folder: Path, lines: list[Line], rng: random.Random) -> Iterator[Line]
         yield {"t": round(t + rng.uniform(2, 10), 3), "do": "start", "nodes": [victim]}
 
 
-def deaths(folder: Path, lines: list[Line], rng: random.Random) -> Iterator[Line]:
+def deaths(folder: Path, lines: list[Line], rng: random.Random, walking: float) -> Iterator[Line]:
     """In `calls`, and in place of its own faults, all gateways of two districts die at the peak and return.
 
-    One has the desk that is nearest to most callers, and the other most residents. Half of their people walk to radio nodes.
+    One has the desk that is nearest to most callers, and the other most residents. A share of their people walk to radio nodes.
     """
     home, names = homes(folder), nodes(folder)
     desks = (folder / "desks.csv").read_text().split()[1:]
@@ -58,7 +58,7 @@ def deaths(folder: Path, lines: list[Line], rng: random.Random) -> Iterator[Line
     yield {"t": PEAK_S, "do": "kill", "nodes": dead}
     yield {"t": RETURN_S, "do": "start", "nodes": dead}
     for name, node in home.items():
-        if node in dead and name not in desks and not name.startswith("new-") and rng.random() < 0.5:
+        if node in dead and name not in desks and not name.startswith("new-") and rng.random() < walking:
             radios = [it for it in names if it.startswith(f"radio-{district(node)}-")]
             yield {"t": round(PEAK_S + rng.uniform(10, 60), 3), "do": "move", "resident": name, "node": rng.choice(radios)}
 
@@ -67,6 +67,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--add", choices=("kills", "deaths"))
+    parser.add_argument("--walking", type=float, default=0.5, help="with deaths, the share who go to radio nodes")
     parser.add_argument("--until", type=float, help="keep only the lines before this second")
     parser.add_argument("--end", type=float, required=True)
     args = parser.parse_args()
@@ -74,8 +75,10 @@ def main() -> None:
     timeline = args.folder / "timeline.jsonl"
     with timeline.open(encoding="utf-8") as file:
         lines = [line for line in map(json.loads, file) if line["do"] != "end" and line["t"] < (args.until or args.end)]
-    if args.add:
-        lines = list({"kills": kills, "deaths": deaths}[args.add](args.folder, lines, random.Random(1)))
+    if args.add == "kills":
+        lines = list(kills(args.folder, lines, random.Random(1)))
+    elif args.add == "deaths":
+        lines = list(deaths(args.folder, lines, random.Random(1), args.walking))
     lines = [*sorted((line for line in lines if line["t"] < args.end), key=lambda line: line["t"]), {"t": args.end, "do": "end"}]
     timeline.write_text("".join(json.dumps(line, ensure_ascii=False) + "\n" for line in lines), encoding="utf-8")
 
