@@ -1,7 +1,9 @@
 //! A small signed region in a temporary folder.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use harbor_daemon::{Daemon, Remote, Report};
@@ -30,13 +32,23 @@ duty_window_s = 3600
 members = ["east", "west"]
 "#;
 
+/// All tests' nodes have the same keys, so one that was given a stopped node's port could pass for it. On Linux, which has
+/// many loopback addresses, each of these is for one caller only.
+fn own_address() -> Ipv4Addr {
+    static GIVEN: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let own = Ipv4Addr::new(127, GIVEN.fetch_add(1, Ordering::Relaxed), high, low);
+    if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST }
+}
+
 pub struct Site {
     pub folder: TempDir,
+    address: Ipv4Addr,
 }
 
 impl Site {
     pub fn new() -> anyhow::Result<Self> {
-        let site = Self { folder: tempfile::tempdir()? };
+        let site = Self { folder: tempfile::tempdir()?, address: own_address() };
         harbor_daemon::config::mark_as_scratch(site.folder.path())?;
         site.sign(REGION, 1)?;
         Ok(site)
@@ -56,7 +68,8 @@ impl Site {
     /// `more` is added to the end of the file.
     pub fn configure(&self, node: &str, more: &str) -> anyhow::Result<PathBuf> {
         let path = self.folder.path().join(format!("{node}.toml"));
-        let listen = r#"{ links = "127.0.0.1:0", apps = "127.0.0.1:0", status = "127.0.0.1:0" }"#;
+        let any = format!("'{}:0'", self.address);
+        let listen = format!("{{ links = {any}, apps = {any}, status = {any} }}");
         let text = format!("region = 'plan'\nkey = '{node}.key'\ndata = '{node}'\nlisten = {listen}\n{more}");
         fs::write(&path, text)?;
         Ok(path)

@@ -21,7 +21,12 @@ fn sample(version: u32, name: &str) -> PathBuf {
 pub fn install(town: &Town, version: u32, name: &str) -> Result<PathBuf> {
     Folder::open(&town.path(name))?;
     let database = town.path(name).join("app.db");
-    fs::write(&database, fs::read(sample(version, name))?)?;
+    let mut bytes = fs::read(sample(version, name))?;
+    // It remembers the ports of its first gateways, and any node of a test beside this one may have those now.
+    while let Some(place) = bytes.windows(10).position(|ten| ten == b"127.0.0.1:") {
+        bytes[place + 8] = b'2';
+    }
+    fs::write(&database, bytes)?;
     Ok(database)
 }
 
@@ -108,7 +113,7 @@ fn write_samples() -> Result<()> {
     ana.deliver("Ben", text("Hello"))?;
     ben.deliver("Ana", text("Hei på deg"))?;
     ana.deliver("Ben", file("note.txt", b"attached"))?;
-    // With no addresses in its plan, a sample dials nothing when it is opened.
+    // Its plan then has no addresses, and it has only those that it remembers.
     town.plan.region.nodes.iter_mut().for_each(|node| node.site.apps = None);
     for (name, mut app) in [("Ana", ana), ("Ben", ben), ("Desk", desk), ("Caller", caller)] {
         app.order(town.update())?;

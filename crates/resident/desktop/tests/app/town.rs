@@ -1,7 +1,9 @@
 //! Two gateways on a fiber, and the apps of those who live there.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -42,6 +44,15 @@ fn operator() -> OperatorKey {
     OperatorKey::new([7; 32])
 }
 
+/// All tests' nodes have the same keys, so one that was given a stopped node's port could pass for it. On Linux, which has
+/// many loopback addresses, each of these is for one caller only.
+fn own_address() -> Ipv4Addr {
+    static GIVEN: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let own = Ipv4Addr::new(127, GIVEN.fetch_add(1, Ordering::Relaxed), high, low);
+    if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST }
+}
+
 impl Town {
     /// No node runs yet.
     pub fn dark() -> Result<Self> {
@@ -77,7 +88,7 @@ impl Town {
     /// West dials east, so east starts first.
     pub fn start(&mut self, index: usize) -> Result<()> {
         let node = self.plan.region.nodes[index].name.clone();
-        let (config, any) = (self.path(&format!("{node}.toml")), "'127.0.0.1:0'");
+        let (config, any) = (self.path(&format!("{node}.toml")), format!("'{}:0'", own_address()));
         let listen = format!("listen = {{ links = {any}, apps = {any}, status = {any} }}");
         fs::write(
             &config,
