@@ -131,6 +131,8 @@ fn of_two_devices_the_first_is_told_and_stays_away_until_it_is_used_again() -> R
     first.await_status(|status| status.network.pace == Pace::Displaced)?;
     ben.deliver("Ana", text("to the second"))?;
 
+    // If its home was slow to answer, the second is next door, and would count as a new arrival on going home.
+    second.await_status(|status| status.gateway.as_deref() == Some("east"))?;
     first.order(Command::UseHere)?;
     second.await_status(|status| status.network.pace == Pace::Displaced)?;
     ben.deliver("Ana", text("to the first"))?;
