@@ -85,6 +85,7 @@ for (const locale of LANGUAGES) {
       await ana.show("Pass on their card");
       await ana.dialog.getByLabel(t("Send to")).selectOption({ label: "Cai" });
       await ana.submit("Pass on their card");
+      await ana.page.getByRole("heading", { name: "Cai", level: 2 }).waitFor();
       assert.equal(`Dee ${(await gets("Cai", "card")).item.card}`, cove.script("Dee", "card"));
     });
 

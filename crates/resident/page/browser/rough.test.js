@@ -89,6 +89,7 @@ test("a rough day", { timeout: 900_000 }, async (context) => {
     await other.dialog.getByLabel("Name").fill("Benny");
     await other.press("Rename");
     await other.dialog.waitFor({ state: "detached" });
+    await other.page.getByRole("heading", { name: "Benny" }).waitFor();
     await other.pick("Attach a photo or file", { name: "sent.heic", mimeType: "image/heic", buffer: sent });
     await other.dialog.getByRole("img", { name: "sent.heic" }).waitFor();
     await other.isTold(/Send to Benny/);

@@ -71,6 +71,7 @@ test("a bell", { timeout: 900_000 }, async (context) => {
     await county.script("ben", "agree", "Cai");
     await county.script("ben", "send", "--to", "Cai", "The key is under the mat");
     await Promise.all([hers.hears("Mensaje nuevo"), hers.hears("Alerta", 2), strangers.hears("Alert", 2)]);
+    await hers.hears("Novedades de su llamada", 2);
     assert.equal(new Set(hers.rings.filter((it) => it.title === "Alerta").map((it) => it.id)).size, 1);
     assert.doesNotMatch(JSON.stringify(hers.rings), /Ben|under the mat/);
     assert.deepEqual([...new Set(strangers.rings.map((it) => it.title))], ["Alert"]);

@@ -49,6 +49,7 @@ test("a phone scans the demo's code, calls the desk and swaps cards", async (con
   await guest.press("Back to conversations");
   await guest.press("Add a contact");
   await guest.dialog.getByLabel("Their card").fill(card);
+  await guest.isTold(/Card found/);
   await guest.press("Add");
   await guest.dialog.waitFor({ state: "detached" });
   await guest.press("Back to conversations");

@@ -36,6 +36,7 @@ test("phones of both kinds make a group, write to it, clear it and change its li
   for (const card of [county.benCard, `Cai ${caiCard}`]) {
     await ana.press("Add a contact");
     await ana.dialog.getByLabel("Their card").fill(card);
+    await ana.isTold(/Card found/);
     await ana.press("Add");
     await ana.dialog.waitFor({ state: "detached" });
     await ana.press("Back to conversations");

@@ -151,8 +151,8 @@ test("cards, texts and files pass both ways", async () => {
     assert(shared.startsWith(`${link}#name=Ana&card=HARBOR`), shared);
     await ana.dialog.waitFor({ state: "detached" });
     await ana.page.evaluate((card) => void (location.hash = `name=Ben&card=${card}`), county.benCard.split(" ")[1]);
-    await ana.isTold(/Card found/);
   }
+  await ana.isTold(/Card found/);
   await ana.press("Add");
   if (isWalkUp) {
     await ana.say("Too soon");

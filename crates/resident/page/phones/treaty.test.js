@@ -42,6 +42,7 @@ test("a prepared phone has its own mail at a host, shows its alert, and calls it
   await ana.isTold(/at quay/);
   await ana.press("Add a contact");
   await ana.dialog.getByLabel("Their card").fill(county.benCard);
+  await ana.isTold(/Card found/);
   await ana.press("Add");
   await ana.dialog.waitFor({ state: "detached" });
   await ana.say("We are leaving");
