@@ -56,6 +56,7 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [neighbours-share](neighbours-share.md): A neighbour's surplus, its files, and ways round a county that drops mail
 - [evacuees-abroad](evacuees-abroad.md): Attaching in a host county, and telling the home in 20 bytes that no neighbour can forge
 - [visitors](visitors.md): Calling for help at a gateway of another region or version
+- [browser-tests](browser-tests.md): Why the page's tests failed now and then
 - [shelter](shelter.md): Serving a crowd of phones from one gateway
 
 ## Custody and storage

@@ -61,4 +61,19 @@ With 5,000 real calls, a search and the return to the queue each asked again for
 | The map | 52 + 118 | 40 + 118 |
 | `harbor app calls`, for the app and the command | 249 + 329 | 245 + 315 |
 
+The target is in wall time, so the release build was then timed on an idle 32-core AMD EPYC virtual machine with Chromium 156. The command was `CALLERS=5000 node --test browser/crowd.test.js`, in three runs of three rounds. Each time is in milliseconds, and includes the driver's own steps.
+
+| | target | first run | second | third | median |
+| --- | --- | --- | --- | --- | --- |
+| The queue | 200 | 110, 132, 142 | 108, 112, 123 | 110, 144, 100 | 112 |
+| A search | 200 | 123, 134, 186 | 129, 145, 138 | 141, 114, 150 | 138 |
+| The map, with its roads drawn | 200 | 187, **210**, **226** | 145, **206**, **238** | 181, **254**, **255** | **210** |
+| `harbor app calls` | 1,000 | 369, 521, 401 | 393, 427, 383 | 568, 387, 569 | 401 |
+| Opening a call | | 117, 39, 41 | 128, 37, 40 | 79, 50, 56 | 50 |
+| Taking it | | 202, 181, 204 | 209, 196, 193 | 228, 224, 210 | 204 |
+| A reload | | 383, 326, 329 | 327, 355, 320 | 577, 408, 397 | 355 |
+| The export | | 2,130 | 2,355 | 2,542 | 2,355 |
+
+The map misses in six rounds of nine, by up to 55 ms, and never in a run's first round. That was not traced. The plot draws every caller once before its roads are ready and once after, which is where I would look.
+
 After its gateway restarts, such a desk is handed calls again in bursts at doubling pauses, and each burst holds the app for about 0.7 s. That was not traced.

@@ -36,6 +36,14 @@ Thirty nodes with trials of 2 s now roll out in 156 and 201 s in two runs, and t
 
 The same test's switch failed because the command asks whichever gateway hears the most. That one could be a few links behind the one that had just shown every node ready, and it named nine spokes of two hubs as lacking. The command now looks again for up to 10 s while a linked node is behind.
 
+## The phone among thirty nodes
+
+That test has a prepared phone in Chromium. It is prepared before any node runs, is given a text to send, and is closed while both releases go round and mail gathers for it. It then opens with its site gone, takes the second release's app from a gateway, and starts again. Each text must be shown once and in order, both ways. With it the test passed eleven times in eleven, in 229 to 457 s at loads of 100 to 570 on 32 cores.
+
+The scripts' rig already drove Chromium, so the phone joined the story there. Moving the story to the page's tests would have needed a second rig for thirty launchers.
+
+A phone asks for an app only as it connects. One that stays attached while its gateway ends a trial gets the app at its next connection, so the test opens the phone after every node runs the release.
+
 ## Stored formats
 
 The old program gives the launcher the types of record that it reads, and the new one's store stops the process sooner than write another before the trial is over. I ruled out going back to a snapshot, which loses the mail of the trial, and a dry run on a copy, which needs twice the disk and sees only the first writes.
