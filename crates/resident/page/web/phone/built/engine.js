@@ -167,24 +167,24 @@ function __wbg_get_imports() {
             const ret = arg0.buffer;
             return ret;
         },
-        __wbg_close_31a2dfeff41c5c3b: function(arg0, arg1) {
+        __wbg_close_0d4cf8f3cf9001dc: function(arg0, arg1) {
             arg0.close(arg1 >>> 0);
         },
         __wbg_construct_1cd8c248a65f2f3c: function() { return handleError(function (arg0, arg1) {
             const ret = Reflect.construct(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_dial_77b68ed03e67df02: function(arg0, arg1, arg2, arg3) {
+        __wbg_dial_9f4cf223d7624e8c: function(arg0, arg1, arg2, arg3) {
             arg0.dial(arg1 >>> 0, getStringFromWasm0(arg2, arg3));
         },
-        __wbg_error_12756de339f0ad59: function(arg0, arg1) {
+        __wbg_error_aaf093fe94f9f3ca: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
         },
-        __wbg_file_91e2809d12176bb6: function(arg0, arg1, arg2) {
+        __wbg_file_24dcc31f82b5cfa7: function(arg0, arg1, arg2) {
             const ret = arg0.file(getStringFromWasm0(arg1, arg2));
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_flush_6ef9b326d95bbe4e: function() { return handleError(function (arg0) {
+        __wbg_flush_926959cf7207a5f5: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
         __wbg_getRandomValues_2dd18d196cda08aa: function() { return handleError(function (arg0, arg1) {
@@ -201,7 +201,7 @@ function __wbg_get_imports() {
             const ret = Reflect.get(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_left_88517942a14e8509: function(arg0) {
+        __wbg_left_e03c94b2911a8394: function(arg0) {
             const ret = arg0.left();
             return ret;
         },
@@ -236,18 +236,18 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_read_d6bfe8d367b7f922: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_read_bbd21d0e36e2591a: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.read(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbg_say_013c9cd72e7ff52b: function(arg0, arg1, arg2) {
+        __wbg_say_d832a862cfa2b467: function(arg0, arg1, arg2) {
             arg0.say(getStringFromWasm0(arg1, arg2));
         },
-        __wbg_size_8996b60e3436ca01: function() { return handleError(function (arg0) {
+        __wbg_size_f89455f540cd646c: function() { return handleError(function (arg0) {
             const ret = arg0.size();
             return ret;
         }, arguments); },
-        __wbg_spend_8c30afb2db6239de: function(arg0) {
+        __wbg_spend_ad8480f328c69ec0: function(arg0) {
             const ret = arg0.spend();
             return ret;
         },
@@ -267,33 +267,33 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_steadyMs_3fe010e866a6933b: function(arg0) {
+        __wbg_steadyMs_9360ddfa7c84b62b: function(arg0) {
             const ret = arg0.steadyMs();
             return ret;
         },
-        __wbg_topUp_1ec1c6a2d5ca8065: function(arg0) {
+        __wbg_topUp_f65b11cc6ed8661e: function(arg0) {
             const ret = arg0.topUp();
             return ret;
         },
-        __wbg_truncate_61b5c80828591f64: function() { return handleError(function (arg0, arg1) {
+        __wbg_truncate_99b070abac34122a: function() { return handleError(function (arg0, arg1) {
             arg0.truncate(arg1);
         }, arguments); },
         __wbg_wait_2549ff50fd788a9d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wallMs_9d86248220082c45: function(arg0) {
+        __wbg_wallMs_c4253d9e058345f6: function(arg0) {
             const ret = arg0.wallMs();
             return ret;
         },
-        __wbg_write_7f4bcc5480b38525: function(arg0, arg1, arg2, arg3) {
+        __wbg_write_b9aef4cce58273a8: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+            arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
+        }, arguments); },
+        __wbg_write_e4cb58181a4a848d: function(arg0, arg1, arg2, arg3) {
             var v0 = getArrayU8FromWasm0(arg2, arg3).slice();
             wasm.__wbindgen_free(arg2, arg3 * 1, 1);
             arg0.write(arg1 >>> 0, v0);
         },
-        __wbg_write_871e856e9d56cc4b: function() { return handleError(function (arg0, arg1, arg2, arg3) {
-            arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
-        }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0) {
             // Cast intrinsic for `F64 -> Externref`.
             const ret = arg0;

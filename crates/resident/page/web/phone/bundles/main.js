@@ -1,1 +1,1 @@
-export{nt as ask,p as decoder,at as status}from"./app-H0Yovx5y.js";
+export{nt as ask,p as decoder,at as status}from"./app-hjJXRdUA.js";
