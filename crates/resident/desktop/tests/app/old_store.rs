@@ -11,7 +11,7 @@ use harbor_region::{Desk, NodeId};
 use crate::town::{App, Town, cause, file, text};
 
 /// The version that this app writes.
-const LATEST: u32 = 9;
+const LATEST: u32 = 10;
 const FIRST_WITH_CALLS: u32 = 5;
 
 fn sample(version: u32, name: &str) -> PathBuf {
