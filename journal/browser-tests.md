@@ -15,9 +15,11 @@ A phone's notes come and go above its buttons. Playwright checks what is under t
 
 A button that is drawn anew elsewhere between the press and the release lost its press too, which `Screen.click` took for a success. `presses.test.js` plays four such cases, and the earlier driver fails three.
 
+A model that read the change noted that it also presses again if the control has been replaced in its place by one that looks different. The page drops such a press on purpose, and whether a redraw falls within a press is luck, so failing on it would make any test fail now and then. An equal button in the same place gets no second press, and `redraw.test.js` and `redrawn_button_loses_take` hold a press down through a redraw.
+
 ## Finding the rest
 
-Loops at a load of 100 to 570 on 32 cores found one failure in about 210 runs of a file, and a starved run of CI found two. A private copy of the tests then held each answer of the app back by up to 900 ms, at random and in order. That found three in about 80 runs.
+Loops at a load of 100 to 570 on 32 cores found one failure in about 210 runs of a file, and a starved run of CI found two. A private copy of the tests then held each answer of the app back by up to 900 ms, at random and in order. That found four in about 90 runs.
 
 | failure | cause | cure |
 | --- | --- | --- |
@@ -25,6 +27,7 @@ Loops at a load of 100 to 570 on 32 cores found one failure in about 210 runs of
 | **Add** did nothing, in two tests | The name is required, and is filled in once the card has been read | Four tests now wait for "Card found" |
 | A position never reached Cai, and a photo was offered to an old name | The test went on while the header still had the earlier conversation or name | Each waits for the header |
 | Firefox reported an aborted request of a walk-up phone's store | A read's promise was left unhandled. A change that throws beside it gives the same words, but what threw in that run is not known | Every such promise is handled |
+| Firefox reported that the app was open in another tab | The page dismisses a question that was open as it gave way, by `preventDefault` on its rejection. Firefox reports it all the same, as a bare page showed | Firefox's tests pass over that one sentence. Chromium's play the same stories, and still fail on it |
 
 **A wrong guess.** The bell's test failed twice in that copy, with rings missing just after a gateway was killed. I took it for an answer that had rung before it was on the disk. In truth the copy's delay held the test's own WebSocket back until after it had closed.
 

@@ -21,6 +21,8 @@ const QUOTA_BYTES = 60 << 20;
  */
 const NO_FAULT =
   /ws:\/\/|^“TypeError: Error in input stream”|^Failed to load ‘’\. A ServiceWorker intercepted the request and encountered an unexpected/;
+/** The page dismisses the questions that were open as it gave way. Firefox reports them all the same, so only Chromium can check that. */
+const DISMISSED = "Harbor Reach is open in another tab. Only one can be used at a time.";
 
 /** Runs in the page. */
 async function fillQuota() {
@@ -113,7 +115,9 @@ export class Phone {
     const screen = new Screen(await (this.#browser ?? (await this.start())).newPage());
     const { page, faults } = screen;
     page.setDefaultTimeout(PATIENCE_MS);
-    page.on("pageerror", (error) => NO_FAULT.test(error.message) || faults.push(error.message));
+    page.on("pageerror", ({ message }) => {
+      if (!NO_FAULT.test(message) && !(this.#make === "firefox" && message === DISMISSED)) faults.push(message);
+    });
     page.on("console", (line) => /Content.Security|Trusted|panicked/.test(line.text()) && faults.push(line.text()));
     if (process.env.PAGE_LOGS) page.on("console", (line) => console.log(line.text()));
     await page.addInitScript(watchPresses);
