@@ -131,7 +131,7 @@ fn of_two_devices_the_first_is_told_and_stays_away_until_it_is_used_again() -> R
     first.await_status(|status| status.network.pace == Pace::Displaced)?;
     ben.deliver("Ana", text("to the second"))?;
 
-    // If its home was slow to answer, the second is next door, and would count as a new arrival on going home.
+    // This is the story at one gateway, and a slow home sends an app next door for a while. The engine's tests have that one.
     second.await_status(|status| status.gateway.as_deref() == Some("east"))?;
     first.order(Command::UseHere)?;
     second.await_status(|status| status.network.pace == Pace::Displaced)?;

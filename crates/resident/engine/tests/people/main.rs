@@ -5,6 +5,7 @@ mod cards;
 #[path = "../calls/county.rs"]
 #[allow(dead_code, reason = "the tests of calls use the rest")]
 mod county;
+mod devices;
 mod doubts;
 mod family;
 mod full_device;
