@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+/// Only a broken network makes a test wait this long. A border by radio can take over a minute to open.
+const PATIENCE: Duration = Duration::from_secs(240);
 
 pub struct Office {
     pub folder: TempDir,

@@ -38,7 +38,8 @@ fn own_addresses() -> [String; 3] {
     [1, 2, 3].map(|machine| format!("127.{}.{middle}.{low}", 64 * machine + high))
 }
 
-/// `roles` has the machines of the apps, the emulator and the nodes.
+/// `roles` has the machines of the apps, the emulator and the nodes. The run ends once all is settled, which a late
+/// receipt by radio can put off by half a minute.
 fn play_in_parts(roles: [&[usize]; 3], first_port: u16) -> anyhow::Result<()> {
     let hamlet = Hamlet::new(
         r#"{"t": 0, "do": "send", "id": 1, "from": "ana", "to": "ben", "class": "normal", "text": "By fiber"}
