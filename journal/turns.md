@@ -1,6 +1,6 @@
 # A turn costs what changed
 
-**Letting parts sleep and sparing the disk's threads saved 10 to 15% of the processor time. The target was 60%.** What is left is spread thinly, and most of it is paid for each wake-up. So the next gain must come from fewer packets and fewer modem events.
+**The release takes [a quarter less processor time](#the-release-against-060) than 0.6.0, and the target was 60% less.** Letting parts sleep and sparing the disk's threads saved 10 to 15%. What is left is spread thinly, and most of it is paid for each wake-up. So the next gain must come from fewer packets and fewer modem events.
 
 ## The problem, and how we knew
 
@@ -96,3 +96,30 @@ The plan for a cheaper gateway had five changes. Most figures here are single ru
 | [A phone that attaches sends a digest](shelter-flood.md) | Yes | None was seen at first: a restart took 4.5 s of processor time against 4.1, with other changes. Once digests waited for the mirror's rolls, that step alone took a restart from 15.5 to 8.7 s |
 | [A flood slows admission](shelter-flood.md) | Yes | Not measured apart. With the lists and the digest, 2 of 40,040 messages were first saved on one machine, in place of 14,836 |
 | [A link's change doesn't search the whole map](large-routes.md#mending-a-search) | Yes. New prices still do | `front` on 2,000 nodes took 197 s of processor time in place of 246. Its three parts were not measured apart |
+
+## The release against 0.6.0
+
+This is the reference `storm` with the fresh seed 12106, on 750 processes with `sx1262`. Its 241,081 messages are those before second 152, and it ends at 165. The two release builds took turns on an idle AMD EPYC of 32 cores, and these are all six runs. Every promise held in each, with no stall. [experiments/large-runs](../experiments/large-runs/README.md) has the commands.
+
+| | 0.6.0 | 0.7.0 | target |
+| --- | --- | --- | --- |
+| Processor time, s | 1,598, 1,648, 1,598 | 1,281, 1,196, 1,186 | 0.4 times. **It is 0.75** |
+| Of that, gateways | 947, 976, 940 | 635, 590, 583 | |
+| Radio nodes | 207, 216, 212 | 218, 200, 204 | |
+| Apps | 152, 156, 150 | 149, 140, 137 | |
+| The emulator and the rest of the lab | 277, 285, 280 | 265, 252, 248 | |
+| Nodes' and apps' time for a message, ms | 5.5, 5.7, 5.5 | 4.2, 3.9, 3.9 | 1.5, **missed** |
+| Flash for a message, KB | 23.9, 23.9, 24.0 | 10.3, 10.4, 10.3 | 8, **missed** |
+| Emergencies by radio, p99, s | 3.1, 3.6, 3.5 | 3.5, 3.2, 3.4 | |
+| Messages that need no radio, p99, s | 0.29, 0.10, 0.08 | 0.06, 0.03, 0.04 | |
+| The slowest of those, s | 11.9, 9.8, 8.8 | 7.7, 3.2, 8.7 | 2, **missed** |
+| "Saved", p99, ms | 46, 45, 45 | 69, 63, 67 | |
+| Refused, none of them an emergency or between linked homes | 897, 885, 867 | 882, 840, 873 | |
+| The largest node, MB | 32, 31, 32 | 40, 39, 39 | |
+
+The time for a message includes the nodes' start and their idle work. So it is above the 3.9 ms that 0.6.0 was first measured at, in a burst on 250 processes. Flash is what Linux counted as written by all the processes, less the history.
+
+- **Processor time.** Only the gateways got cheaper, by 38%. All the rest comes to 603 s, and the target is 640 s, so gateways would have to cost almost nothing. It needs cheaper radio nodes, apps and emulated links too. [On a full machine](five-thousand.md#750-and-2000-nodes-on-one-machine) we saw no gain at all.
+- **Flash** is bound by the block that each sync writes again. Wider gaps between syncs would slow "Saved" further. The 30 ms are the likely cause of its 20 ms more at p99.
+- **The slowest message that needs no radio** is a hundred times the p99, and we did not trace it. In an earlier run, nearly all such messages were sent [just after the cut](where-the-time-goes.md#a-wrong-guess-and-a-run-that-was-worse).
+- **The largest node** grew by a quarter, which we did not trace either.
