@@ -98,3 +98,7 @@ Libraries for phone numbers need a default country, which a plan doesn't have, a
 - Volunteers' records were to draw messages. That would have let one key collect the messages for 2,000 guessed numbers at once.
 - Placing rows again whenever the keeper had been down looked cheap. But a cut fiber marks every node so, and all 2 MB would have taken the air in a storm's worst hour. By radio that now waits for idle air.
 - The screen was to load on demand. Its script is 3 kB compressed, and a phone's bundle would have had to be split for it. The weight is in the engine, which grew by about 50 kB.
+
+## An old disk with more rows than the keeper
+
+A placed row sums up the rows that its node already has. The keeper at first took any count above its own for acknowledgements still on their way. A second reader, a model, doubted that, and a test showed the fault: one end takes back two records, the gateway goes back to a disk that has both, and it answers a new look-up with them. The keeper now accepts a different sum only if the rows that it has under way explain it exactly, and otherwise gives all again.

@@ -300,6 +300,32 @@ fn a_gateway_with_an_empty_or_old_disk_answers_new_rows_in_full() {
     }
 }
 
+/// One end takes back two records, so the old disk has more rows under each name than its keeper.
+#[test]
+fn a_gateway_with_an_old_disk_answers_with_no_record_that_has_since_been_taken_back() {
+    let mut world = World::new(8, 1, 0.0);
+    let people = Vec::from_iter((0..16).map(|person| (person, world.post(0, person).1)));
+    for &(person, token) in &people {
+        let sealed = Sealed { lock: token.lock(), bytes: vec![8; SEALED_BYTES].into() };
+        world.put(0, person, token, Body::Record(sealed));
+        world.ask(7, person);
+    }
+    world.run(Duration::from_mins(20));
+    let old_disk = world.air.disks[7].clone();
+    people.iter().for_each(|&(person, token)| _ = world.put(0, person, token, Body::End(token)));
+    world.run(Duration::from_mins(20));
+    world.air.disks[7] = old_disk;
+    world.restart(7);
+    world.run(Duration::from_mins(20));
+
+    let asks = Vec::from_iter((0..16).map(|person| world.ask(7, person)));
+    world.run(Duration::from_mins(20));
+    for (person, app) in asks.into_iter().enumerate() {
+        let answer = (world.standing(app), world.records(app));
+        assert_eq!(answer, (Some(Standing::Placed), BTreeSet::new()), "person {person}");
+    }
+}
+
 #[test]
 fn an_answer_comes_no_sooner_at_her_own_gateway_and_nothing_outlasts_30_days() {
     let mut world = World::new(8, 1, 0.0);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
 use super::keepers::Keepers;
-use super::table::{Place, Source, Table};
+use super::table::{Held, Place, Source, Table};
 use crate::{Body, Name, Row, decode, encode, hash};
 
 /// A letter that places rows by radio is a few frames long. Any other stays well within a note's limit.
@@ -62,8 +62,11 @@ struct Shared {
 
 impl Shared {
     fn with(node: NodeId, table: &Table, row: &Row) -> Self {
-        let rows = table.under(row.name);
-        let rows = rows.filter(|(_, it)| row.body.draws(&it.row.body) && it.holders.contains(&node));
+        Self::of(table, row, |it| it.holders.contains(&node))
+    }
+
+    fn of(table: &Table, row: &Row, is_shared: impl Fn(&Held) -> bool) -> Self {
+        let rows = table.under(row.name).filter(|(_, it)| row.body.draws(&it.row.body) && is_shared(it));
         rows.fold(Self::default(), |Self { count, sum }, ((_, id), _)| Self {
             count: count + 1,
             sum: [sum[0] ^ id.0[0], sum[1] ^ id.0[1]],
@@ -353,10 +356,12 @@ impl Letters {
 
 /// A node places a row twice if it has missed the answer. One whose disk was lost or went back in time can't tell, and would
 /// take an empty answer for "no record". It may have more than is known here, while its acknowledgements are on their way.
+/// Any other surplus may be rows that have since been taken back.
 fn may_lack_rows(table: &Table, node: NodeId, placed: &Row, shared: Shared) -> bool {
     let known = Shared::with(node, table, placed);
+    let is_sent = |it: &Held| it.holders.contains(&node) || it.under_way.iter().any(|it| it.0 == node);
     table.get((placed.name, placed.id())).is_some_and(|it| it.placers.contains(&node))
-        || shared != known && shared.count <= known.count
+        || known.count > 0 && shared != known && shared != Shared::of(table, placed, is_sent)
 }
 
 fn give_again(around: &mut impl Surroundings, table: &mut Table, node: NodeId, placed: &Row) {
