@@ -28,3 +28,15 @@ An emergency was at first called saved whatever became of its page, and such pag
 | A stored emergency brings room for its sender's first two pages | Built, in `apps/listing.rs`. Each 4 KiB of that room costs a flooder a key and a stored emergency |
 
 The emergency is stored and sent at once. If its page was refused, the app is asked for all again within 2 s, and only then hears "saved". That room has a limit too, and past it the emergency travels and is not called saved, which is true. Both tests, in `tests/node/mirrors/lists.rs` of the node's core, failed before.
+
+### Three faults in that fix
+
+A second reader, a model, found them in the code. The two new tests in the same file failed before.
+
+| fault | now |
+| --- | --- |
+| That room had no limit on disk, and a page outlasts its emergency. After 300 keys had each sent and released one, a store of 1 MiB had no room for true emergencies | Such pages are written only while all pages take at most half of the quota |
+| "Saved" waited up to 2 s after a refused page | The app is asked at once when its first emergency brings the room |
+| A page that never fits was asked for every 2 s without end | The wait doubles up to 256 s |
+
+We did not end the room with its emergency, as a page that is already written may be the only trace of an expired one. The price of the limit is that keys with an emergency each can use that room up: by arithmetic about 600 at a store of 16 MiB whose first third is full of false lists. A true emergency is then stored and sent, and is not called saved.

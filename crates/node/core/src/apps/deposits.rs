@@ -29,8 +29,9 @@ const URGENT_DIVISOR: u64 = 3;
 /// Beyond those, a stored emergency brings its sender room for her first so many pages, of so many bytes. Each holds 16 emergencies.
 const EARNED_PAGES: u16 = 2;
 const EARNED_PAGE_BYTES: usize = 2 << 10;
-/// On disk such a page is like more of the emergency. In memory they have room up to here, for over 14,000 senders.
+/// Such a page may outlast its emergency. So they have room up to this much memory, and this part of the quota.
 const EARNED_BYTES: usize = 104 << 20;
+const EARNED_DIVISOR: u64 = 2;
 /// Past the first a resident's oldest other pieces go, and past the second their list takes no more. It holds a full outbox's.
 const MOST_BYTES_EACH: [usize; 2] = [2 * LARGEST_DEPOSIT_BYTES, 24 << 20];
 /// What a piece costs in the tables.
@@ -330,7 +331,7 @@ impl Deposits {
         let fits =
             |bytes: u64, divisor| after <= before || bytes - before + after <= self.quota_bytes / divisor;
         let has_room = match page {
-            Some(_) if has_emergency && is_earnable(&piece.sealed) => true,
+            Some(_) if has_emergency && is_earnable(&piece.sealed) => fits(*disk_bytes, EARNED_DIVISOR),
             Some(number) if URGENT_PAGES.contains(&number) => fits(*disk_bytes, URGENT_DIVISOR),
             Some(_) => fits(*disk_bytes, LIST_DIVISORS[1]) && fits(roster.list_disk_bytes, LIST_DIVISORS[0]),
             None => fits(*disk_bytes, QUOTA_DIVISOR),

@@ -1,7 +1,9 @@
 //! A message is called saved only together with the pages of [`deposits`](super::deposits) that list it.
 //!
 //! A text whose page has no room waits in its app. An emergency is stored and sent at once all the same, and brings room for
-//! its page that no flood of lists can take. Only the word "saved" waits, until its app has left the page again.
+//! its page that lists alone can't take. Only the word "saved" waits, until its app has left the page again.
+
+use std::time::Duration;
 
 use harbor_bundle::app::{Obstacle, ToApp, URGENT_PAGES, list_page};
 use harbor_bundle::{BundleId, Kind, Mailbox};
@@ -15,6 +17,8 @@ use crate::custody::{Ack, Claim};
 
 /// The bit that all later pages for emergencies share. Those before it list a thousand.
 const LAST_BIT: u16 = 63;
+/// The second wait before an app is asked again for a page that may never fit. It doubles up to the longest.
+const PAGE_WAITS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(256)];
 
 /// What has become of the list of an app that is attached.
 #[derive(Default)]
@@ -23,8 +27,10 @@ pub struct Listing {
     lacks_page: bool,
     /// A bit for each page for emergencies whose latest version has found no room.
     lacking_urgent: u64,
-    /// One of its emergencies is stored here.
+    /// One of its emergencies has been stored here.
     has_emergency: bool,
+    /// The next wait before it is asked for such a page.
+    page_wait: Duration,
 }
 
 impl Listing {
@@ -93,14 +99,22 @@ impl Apps {
     ) {
         let Some(session) = self.sessions.get_mut(app) else { return };
         let sender = session.resident;
-        session.listing.has_emergency = true;
-        if self.deposits.write_list(cx.custody.store_mut(), sender, true)
-            && session.listing.lacking_urgent == 0
-        {
+        let listing = &mut session.listing;
+        let is_first = !std::mem::replace(&mut listing.has_emergency, true);
+        if self.deposits.write_list(cx.custody.store_mut(), sender, true) && listing.lacking_urgent == 0 {
+            listing.page_wait = Duration::ZERO;
             return cx.custody.acknowledge(Ack::ToApp(app, id));
         }
         cx.tally.count("emergency_unlisted");
-        self.postponed.await_room(cx.now, app, Need { sender, claim: Claim::FirstEmergency, bytes: 0, to });
+        let has_new_room = is_first && listing.lacking_urgent != 0;
+        let need = Need { sender, claim: Claim::FirstEmergency, bytes: 0, to };
+        if self.postponed.await_page(cx.now, app, need, listing.page_wait) {
+            listing.page_wait = (2 * listing.page_wait).clamp(PAGE_WAITS[0], PAGE_WAITS[1]);
+        }
         self.tell(app, ToApp::Postponed { id, cause: Obstacle::Room });
+        // The listing notes no recall, as texts whose pages were refused may be just behind this emergency.
+        if has_new_room {
+            self.tell(app, ToApp::Resubmit);
+        }
     }
 }

@@ -44,6 +44,8 @@ pub struct Postponed {
 struct Unsaved {
     /// The smallest envelope for each mailbox and claim.
     needs: Vec<Need>,
+    /// An emergency is stored without its page, which is not asked for before then.
+    page: Option<(Instant, Need)>,
     passes: BTreeMap<BundleId, Pass>,
     /// Some message has found no place among those.
     has_more: bool,
@@ -146,9 +148,18 @@ impl Postponed {
     }
 
     /// The app is asked to submit all again once there is room for this.
-    pub(super) fn await_room(&mut self, now: Instant, app: AppId, need: Need) {
+    fn await_room(&mut self, now: Instant, app: AppId, need: Need) {
         self.next_look.get_or_insert(now + LOOK_FOR_ROOM_EVERY);
         self.apps.entry(app).or_default().add(need);
+    }
+
+    /// The same for an emergency's page, but only after this wait. False if the app is waiting for that already.
+    pub(super) fn await_page(&mut self, now: Instant, app: AppId, need: Need, wait: Duration) -> bool {
+        self.next_look.get_or_insert(now + LOOK_FOR_ROOM_EVERY);
+        let page = &mut self.apps.entry(app).or_default().page;
+        let is_new = page.is_none();
+        page.get_or_insert((now + wait, need));
+        is_new
     }
 
     pub(super) fn forget(&mut self, app: AppId) {
@@ -225,6 +236,7 @@ impl Apps {
         for (app, mut unsaved) in std::mem::take(&mut self.postponed.apps) {
             unsaved.free_abandoned_places(cx.now);
             let mut is_recalled = std::mem::take(&mut unsaved.has_new_place) && unsaved.has_more
+                || unsaved.page.is_some_and(|(at, need)| at <= cx.now && need.has_room(cx))
                 || unsaved
                     .needs
                     .iter()
@@ -235,11 +247,11 @@ impl Apps {
                 is_recalled |= pass.called.is_some();
             }
             if is_recalled {
-                (unsaved.needs, unsaved.has_more) = (Vec::new(), false);
+                (unsaved.needs, unsaved.page, unsaved.has_more) = (Vec::new(), None, false);
                 self.sessions.get_mut(app).into_iter().for_each(|session| session.listing.note_recall());
                 self.tell(app, ToApp::Resubmit);
             }
-            if !unsaved.needs.is_empty() || !unsaved.passes.is_empty() {
+            if !unsaved.needs.is_empty() || unsaved.page.is_some() || !unsaved.passes.is_empty() {
                 self.postponed.next_look = Some(cx.now + LOOK_FOR_ROOM_EVERY);
                 self.postponed.apps.insert(app, unsaved);
             }

@@ -263,3 +263,51 @@ fn an_emergency_whose_page_has_no_room_even_so_is_kept_but_not_called_saved() {
         assert_eq!(rig.tally(0, "submitted"), 1);
     }
 }
+
+#[test]
+fn pages_that_outlast_their_emergencies_leave_the_store_room_for_true_ones() {
+    let mut rig = Rig::line(&[1]);
+    let (bob, sink) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    for _ in 0..300 {
+        let flooder = rig.resident(0);
+        let plea = post_listed(&mut rig, [flooder, sink], Kind::Emergency, &page(URGENT_PAGES.start, 1, 100));
+        rig.run_ms(100);
+        rig.release(flooder, plea.id());
+        for number in URGENT_PAGES.take(2) {
+            rig.say(flooder, ToNode::Deposit { sealed: page(number, 2, 2040), replaces: false });
+        }
+        rig.run_ms(100);
+    }
+    for number in 0..200 {
+        let ann = rig.resident(0);
+        let plea = rig.post(ann, bob, Kind::Emergency);
+        rig.run_s(1);
+        assert!(rig.apps[ann].has_saved(&plea), "{number}");
+    }
+}
+
+#[test]
+fn a_refused_page_is_asked_for_at_once_and_then_ever_less_often() {
+    for (page_bytes, fits) in [(1700, true), (8000, false)] {
+        let mut rig = Rig::line(&[1024]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.detach(bob);
+        flood_with_false_lists(&mut rig);
+        let list = page(URGENT_PAGES.start, 1, page_bytes);
+        let plea = post_listed(&mut rig, [ann, bob], Kind::Emergency, &list);
+        let mut calls = 0;
+        for step_ms in [vec![10; 25], vec![1000; 1200]] {
+            for ms in step_ms {
+                if rig.apps[ann].heard.extract_if(.., |it| *it == ToApp::Resubmit).count() > 0 {
+                    calls += 1;
+                    rig.say(ann, ToNode::Deposit { sealed: list.clone(), replaces: false });
+                    rig.submit(ann, &plea, None, true);
+                }
+                rig.run_ms(ms);
+            }
+            assert_eq!(rig.apps[ann].has_saved(&plea), fits);
+        }
+        assert!(if fits { (1..=2).contains(&calls) } else { (8..16).contains(&calls) }, "{calls}");
+    }
+}
