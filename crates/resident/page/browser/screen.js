@@ -160,7 +160,9 @@ export class Screen {
   async openChat(name) {
     const back = this.page.getByRole("button", { name: "Back to conversations" });
     if (await back.isVisible()) await this.click(back);
-    await this.click(this.list.getByRole("listitem").filter({ hasText: name }).getByRole("button").first());
+    // A plain text would match in any case, and "Eli" is in "Delivered".
+    const hasText = new RegExp(name.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"));
+    await this.click(this.list.getByRole("listitem").filter({ hasText }).getByRole("button").first());
     await this.page.getByRole("heading", { name, level: 2 }).waitFor();
   }
 
