@@ -19,13 +19,14 @@ A model that read the change noted that it also presses again if the control has
 
 ## Finding the rest
 
-Loops at a load of 100 to 570 on 32 cores found one failure in about 210 runs of a file, and a starved run of CI found two. A private copy of the tests then held each answer of the app back by up to 900 ms, at random and in order. That found five in about 95 runs.
+Loops at a load of 100 to 570 on 32 cores found one failure in about 210 runs of a file, and a starved run of CI found two. A private copy of the tests then held each answer of the app back by up to 900 ms, at random and in order. That found six in about 100 runs.
 
 | failure | cause | cure |
 | --- | --- | --- |
 | The plot was an image with no name | The page named it only once its calls had come | It has a name from the start |
 | **Add** did nothing, in two tests | The name is required, and is filled in once the card has been read | Four tests now wait for "Card found" |
 | A position never reached Cai, and a photo was offered to an old name | The test went on while the header still had the earlier conversation or name | Each waits for the header |
+| A press waited for ever | `Screen.press` chose between the page and a dialog once, and that dialog then closed | It chooses at each look |
 | The wrong conversation opened | Before Eli's row was drawn, "Eli" matched another's "Delivered" | Names are matched in their own case |
 | Firefox reported an aborted request of a walk-up phone's store | A read's promise was left unhandled. A change that throws beside it gives the same words, but what threw in that run is not known | Every such promise is handled |
 | Firefox reported that the app was open in another tab | The page dismisses a question that was open as it gave way, by `preventDefault` on its rejection. Firefox reports it all the same, as a bare page showed | Firefox's tests pass over that one sentence. Chromium's play the same stories, and still fail on it |

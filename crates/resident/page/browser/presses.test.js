@@ -34,3 +34,15 @@ for (const moment of ["mousemove", "mousedown"]) {
     });
   }
 }
+
+test("a button behind a dialog that has yet to close is pressed once it has", async () => {
+  const screen = await Screen.open(browser, "data:text/html,", PHONE);
+  await screen.page.evaluate(showButton, { moment: "never", isRedrawn: false });
+  await screen.page.evaluate(() => {
+    const dialog = document.body.appendChild(document.createElement("dialog"));
+    dialog.showModal();
+    setTimeout(() => dialog.close(), 1000);
+  });
+  await screen.press("Go");
+  assert.equal(await screen.page.title(), "x");
+});

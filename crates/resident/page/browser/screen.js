@@ -97,9 +97,9 @@ export class Screen {
     return screen;
   }
 
-  /** @param {string} name */
+  /** @param {string} name Of a button in the topmost dialog, or on the page once no dialog is open */
   async press(name) {
-    const scope = (await this.dialog.count()) ? this.dialog : this.page;
+    const scope = this.dialog.or(this.page.locator("body:not(:has(dialog[open]))"));
     await this.click(scope.getByRole("button", { name, exact: true }));
   }
 
