@@ -122,6 +122,7 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [modem-drivers](modem-drivers.md): The drivers, and testing them without hardware
 - [side-physics](side-physics.md): Signals, shared frequencies and masts in the lab, and modems that retune
 - [heralds](heralds.md): Masts, and emergencies at a quicker rate
+- [targets-of-the-radio](targets-of-the-radio.md): Each target of 0.7.0 for stalls and side turns, and what bounds each miss
 - [modem-profiles](modem-profiles.md): How real modems differ from the ideal one
 - [shared-channel-keys](shared-channel-keys.md): Keys on a channel that counties share
 

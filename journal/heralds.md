@@ -78,6 +78,36 @@ Side turns are the default all the same. The other choice for a real site is the
 
 A pause of 8 s for a new budget of hops, just after the fiber's cut, is behind some of the slowest on either radio.
 
+## What bounds the coast
+
+We played nine fresh coasts against 0.6.0, with 2% of the texts, and then took one assumption at a time out of [the lab's physics](../experiments/heralds/README.md). These are the p99s of the burst's emergencies, in seconds.
+
+| seed | 0.6.0, on the plain radio | now, on the plain radio | `--paths usual --side 2` | that with no fades | that with no masts |
+| --- | --- | --- | --- | --- | --- |
+| 8801 | 3.2 | 3.6 | 7.9 | 3.4 | 2.5 |
+| 8802 | 2.5 | 2.8 | 3.2 | 2.1 | 2.2 |
+| 8803 | 4.5 | 3.7 | 4.2 | 4.9 | 3.1 |
+| 8804 | 5.9 | 6.4 | 6.4 | 5.8 | 3.3 |
+| 8805 | 3.6 | 3.7 | 9.1 | 5.9 | 3.8 |
+| 8807 | 3.4 | 3.7 | 4.2 | 5.5 | 2.1 |
+| 8809 | 2.5 | 2.4 | 4.3 | 2.5 | 5.0 |
+| **Their mean** | **3.7** | **3.8** | **5.6** | **4.3** | **3.2** |
+| 8806, a slow coast | 28.7 | 18.5 | 25.3 | Not run | Not run |
+| 8808, another | 8.8 | 10.1 | 7.3 | Not run | Not run |
+| The mean of all nine | 7.0 | 6.1 | 8.0 | | |
+
+One run says little. With only the nodes' clocks changed, 8801 gave 5.1 in place of 7.9, and with all its texts it gave 4.4, as 0.6.0 did.
+
+**The miss comes from the masts, which the limit's base doesn't have.** Without them the same protocol is 14% quicker than 0.6.0, fades and all. Fades make it worse, as without them about a third of the gap is left.
+
+A log of every frame of 8801 to 8803 shows how. The slowest emergencies mostly lose 3 to 7 s at one trunk whose signal allows no quicker rate, or only one step.
+
+- In 8801, one gateway sends or receives for 88 s of the 125, and 63 of those are on one such trunk. Each batch there needs a request, a grant, its frames and an answer, and the sender asked again after three grants in two seconds that it had not heard.
+- A relay passes a batch on at once, and is then deaf to the next sender on its trunk. In one case that sender doubted it after 4 s, and sent the whole batch again to its twin.
+- Ten of 8801's 16 slowest were sent in the first 7 s after the cut, when news of the fiber also takes the mast.
+
+**Giving up texts' speed can't buy the tenth.** These runs have almost no texts, and ordinary requests took about 2 s of that gateway's 88. We tried no further rule, as known wrong answers were open until shortly before the release's code was frozen. What might close it is a route that prices a trunk's signal and its relay's mast for emergencies, or a second relay at such a site.
+
 ## Texts
 
 Each variant played `storm-long` on `grid`, seed 1201, with 16 side frequencies and all its texts, to second 270. That is about 100 s after the wave.

@@ -133,7 +133,7 @@ And the relay's rule first went by "down" alone. It sent 157 needless copies in 
 
 In `nights` on `shore` an emergency waited 3,818 s with a way open. The check excused it, as other emergencies had used that trunk within the hour, so we had guessed at spent duty. A log of every routing decision showed that it lay still.
 
-At dawn a town that had been cut off sent its emergencies to the first heir that it could reach. That heir already knew of a better keeper. Mail that meets such a disagreement waits for about its own age, so that nodes pass it ever less often, and these emergencies were hours old. The 45 slowest of seed 21001 had all waited like that.
+At dawn a town that had been cut off sent its emergencies to the first heir that it could reach. That heir already knew of a better keeper. Mail that meets such a disagreement waits for about its own age, so that nodes pass it ever less often, and these emergencies were hours old. The 20 slowest of seed 21001 had all spent most of their wait at such an heir.
 
 An emergency's term now starts at 8 s and is as long as it has been coming to that node. It ends when the node hears of another keeper (`apps/visits.rs`). A fixed short term was not built, as a hundred emergencies would then spend a trunk's duty on any lasting disagreement.
 
@@ -146,7 +146,11 @@ These have the emergencies alone, through two dawns, on `sx1262`. Times run from
 | Over a minute | 244 and 165 | 223 and 200 |
 | Urgent bundles routed onto the air | 60,886 and 60,799 | 59,559 and 59,954 |
 
-The check's excuse is thus too wide to show every stall, so read `since_opening` beside `stalled`.
+Both seeds were used in tracing. On the fresh seed 8801, through all three nights, the slowest took 348 s, and the check finds 9 stalls, which we did not trace.
+
+Two causes remain in the traced seeds. The slowest emergency of each lay on an heir that had itself gone dark. In 21011 its origin's repair brought it, but a repair yields to first emergencies, and waited for 50 to 110 s at each of three hops. Of the next slowest, most waited for half a minute to two minutes at an heir, and then crossed with the whole night's backlog.
+
+The check's excuse is too wide to show every stall, so read `since_opening` beside `stalled`.
 
 ## Shedding calls
 
@@ -195,7 +199,7 @@ Gateways seldom hear of a far backlog, and five of them each took a share. The n
 
 ## The table
 
-The target is for means of three fresh seeds with all messages. The machine was shared, so these have 0.3 to 3% of the texts, and were played before the pace of shedding was added. Times are in seconds.
+[Later figures](targets-of-the-radio.md) replace most of these. The target is for means of three fresh seeds with all messages. The machine was shared, so these have 0.3 to 3% of the texts, and were played before the pace of shedding was added. Times are in seconds.
 
 | story and figure | target | result | what bounds a miss |
 | --- | --- | --- | --- |
