@@ -121,3 +121,20 @@ fn mail_that_a_forgetful_host_keeps_handing_back_tries_every_border() {
         story.settles_by(24 * HOUR_S);
     }
 }
+
+/// Nodes 0 and 3 are one county. The links through three others are cut at node 1, but node 2's radio joins the two.
+#[test]
+fn mail_for_another_part_tries_a_second_neighbour() {
+    for pair in [[ANN, BOB], [BOB, ANN]] {
+        let links = [(0, 4, WIFI), (4, 1, WIFI), (1, 2, WIFI)];
+        let mut story = Story::of_counties("abcad", [0, 3], &links, &[&[0, 2], &[2, 3]]);
+        story.at(10, Action::Kill(vec![NodeId(1)]));
+        story.send(600, pair, 60);
+        story.settles_by(2 * HOUR_S);
+    }
+}
+
+#[test]
+fn every_call_of_trial_420000541_is_shown() {
+    play_open("420000541");
+}

@@ -11,6 +11,7 @@ use harbor_region::{CountyCode, NodeId};
 use harbor_routing::{Exit, Journey};
 use harbor_store::{Disk, Key};
 
+use super::rounds::FIRST_WAIT;
 use crate::context::Context;
 use crate::custody::{Entry, Move, Role, Stage};
 use crate::transit::journey;
@@ -55,12 +56,15 @@ impl Doubts {
     /// Sends a resident's receipt round such a county, once it has left the usual way. So a false trail diverts nothing.
     /// A keeper does the same with a further copy for an evacuee, as its origin knows nothing of that leg, and with
     /// its answers to her shelter. So does a shelter with mail for one who has left, and an origin
-    /// with a text's first repair, as the second is hours away.
+    /// with a text's first repair, as the second is hours away. So does a stand-in with a late spare for another part.
     pub fn send_again<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<()> {
-        (entry.course.target.is_abroad() && entry.trail.dead_ends[0].is_none()).then_some(())?;
+        let is_late_spare = is_late_spare(cx, entry);
+        (entry.course.target.is_abroad() && entry.trail.dead_ends[0].is_none() || is_late_spare)
+            .then_some(())?;
         let journey = journey(cx, key, entry);
         let exit = match entry.role {
             Role::OwnReceipt => self.way_round(cx, journey)?,
+            _ if is_late_spare => way_round_by_lot(cx, journey)?,
             _ if is_first_repair_of_text(entry) || is_from_keeper(cx, entry) || is_sent_back(cx, entry) => {
                 way_round_by_lot(cx, journey)?
             }
@@ -83,6 +87,16 @@ fn is_first_repair_of_text(entry: &Entry) -> bool {
     (entry.role, entry.tries) == (Role::OwnMessage, 1)
         && !entry.marks.is_emergency()
         && entry.lane != Lane::Bulk
+}
+
+/// Whether it is for another part of this county, and has left out no neighbour. One that finds no way on can't hand it back.
+fn is_late_spare<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    let code = cx.routes.graph().plan().region.code();
+    entry.goes_round
+        && code.is_some()
+        && entry.course.target.county() == code
+        && entry.trail.dead_ends == [code, None, None]
+        && entry.age(cx.custody.clock.second(cx.now)) >= FIRST_WAIT
 }
 
 fn is_from_keeper<D>(cx: &mut Context<D>, entry: &Entry) -> bool {

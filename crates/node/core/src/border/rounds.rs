@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
 use crate::whereabouts::spares::Original;
 
-const FIRST_WAIT: Duration = Duration::from_secs(300);
+pub(super) const FIRST_WAIT: Duration = Duration::from_secs(300);
 const LONGEST_WAIT: Duration = Duration::from_secs(8 * 3600);
 /// Each wait is so many times the message's age.
 const AGES: u32 = 3;
