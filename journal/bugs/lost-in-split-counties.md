@@ -49,3 +49,13 @@ The trace also showed that the host knew where she was all along, and still only
 The plain spare took the cheapest way into her county, which led to the stand-in again. That forwarded it to the host, which made another, every 10 ms on a link. The spare that we kept names her county as a dead end, so it makes for the border of her own part, and `SentRound` limits how often it goes. It is sent only for mail that a keeper abroad forwards a minute or more after the host heard that she had left.
 
 A host that has forgotten her still costs half a day, as a round tries only three doors by air and the gaps grow. `a_host_sends_texts_and_receipts_on_to_a_part_that_their_keeper_knows_nothing_of` and `mail_that_a_forgetful_host_keeps_handing_back_tries_every_border` play the two stories.
+
+## A second neighbour
+
+Fresh seed 420000541 showed no desk a call. Shrunk, it has one fault and one call, and a text in the call's place is lost too. 0.6.0 fails it as well.
+
+Two neighbours lead from one part of the county to the other: a chain of links through three counties, and one radio node. A node in the chain is destroyed. By the nodes' counts and our reading of the code, every spare took the chain, which no later round changed. The first county of the chain found no way on, and could not hand the spare back, as that names its own county as a dead end.
+
+Repairs for another county already leave out a county between, in case it drops them. A spare for another part now does so too, once its message is five minutes old. It goes the usual way first, and then once more round one of those counties, by lot (`Doubts::send_again`). Sending it only the other way would fail where that way is the broken one. If both ways that it tries are broken and only a third is whole, the lot finds that only when it leaves out a county that the first two share.
+
+`mail_for_another_part_tries_a_second_neighbour` fails without this, and `every_call_of_trial_420000541_is_shown` plays the trial.
