@@ -201,6 +201,7 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [checks/mixed-faults](checks/mixed-faults.md): What a model tried on real nodes with three counties, full disks, restores and wrong clocks
 - [checks/bell-and-first-screen](checks/bell-and-first-screen.md): What a model tried on the bell, the first screen and the road map
 - [checks/engineer-and-advocate](checks/engineer-and-advocate.md): A model followed the operator's guide, and read the register for someone in hiding
+- [checks/install-0.7](checks/install-0.7.md): The formats, the fuzzing and the install of 0.7.0
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why
 - [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
 - [groups](groups.md): Why a group is a copy for each member, how its lists come to agree, and check-ins across the radios
