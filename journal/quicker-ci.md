@@ -46,6 +46,8 @@ Plain loops found almost nothing: the test of a reopened modem passed 20,000 tim
 | The tests of treaties, alerts, mishaps and the operator | Some chose ports by their process's id modulo 50, and some freed a port before its node bound it. A socket now holds each until the test ends | Found by reading | |
 | `mail_crosses_a_shared_channel_and_a_county_that_lies_between` | One run in five takes 38 to 62 s in place of 9, and a wait gave up after 60. The operator's tests now wait for 240 s | It never failed in 167 | |
 
+Later loops had no failure in 66,500 runs, most of them with their files on a tmpfs. Each of 240 quick tests ran about 190 times, each of the app's and the daemon's about 40, each of the program's about 20, the engine's quick ones about 30, and its 79 slow ones only about 4. Of those runs, 1,332 shared two cores. The tests that are wholly seeded were not looped. The sample stores also open with the date moved on by up to four days, and the newest by up to 26 hours.
+
 **A wrong guess.** Under slow syncs the sample desk said that its identity was in use elsewhere, and we reported that as the product's fault. No path in the code lets a lone app displace itself. The other device was the same sample in another run.
 
 **Still open.** A spare that is restored at another gateway signs its note in the era that the first device takes next. So when she presses **Use it here**, the spare tests that note instead of stepping back. Its gateway sends it away, it dials again, and then counts as the later device. Her device says that it is displaced, and nothing is lost. `known_issue_one_press_takes_an_identity_back_from_a_spare_at_another_gateway` shows that.
