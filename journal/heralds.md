@@ -106,7 +106,7 @@ A log of every frame of 8801 to 8803 shows how. The slowest emergencies mostly l
 - A relay passes a batch on at once, and is then deaf to the next sender on its trunk. In one case that sender doubted it after 4 s, and sent the whole batch again to its twin.
 - Ten of 8801's 16 slowest were sent in the first 7 s after the cut, when news of the fiber also takes the mast.
 
-**Giving up texts' speed can't buy the tenth.** These runs have almost no texts, and ordinary requests took about 2 s of that gateway's 88. We tried no further rule, as known wrong answers were open until shortly before the release's code was frozen. What might close it is a route that prices a trunk's signal and its relay's mast for emergencies, or a second relay at such a site.
+**Giving up texts' speed can't buy the tenth.** These runs have almost no texts, and ordinary requests took about 2 s of that gateway's 88. We tried no further rule, as known wrong answers were open until shortly before the release. What might close it is a route that prices a trunk's signal and its relay's mast for emergencies, or a second relay at such a site.
 
 ## Texts
 

@@ -7,7 +7,7 @@ The targets ask for means of three fresh seeds with all messages. The machine wa
 | build | what it is |
 | --- | --- |
 | Base | 2504d34f. Later fixes changed nothing in how the radio shares its channel. `storm-long` on `grid` with side turns and seed 8803 was played on both, and gave the same waits as far as both ran |
-| Frozen | 61468716, which has [the cure of the wrong heir](stalls.md#an-hour-at-the-wrong-heir) |
+| Late | 61468716, which has [the cure of the wrong heir](stalls.md#an-hour-at-the-wrong-heir) |
 | Earlier | One from before the base, as the linked entry tells. It was not measured again |
 
 ## Emergencies while machines fail
@@ -16,7 +16,7 @@ The targets ask for means of three fresh seeds with all messages. The machine wa
 | --- | --- | --- | --- | --- | --- |
 | The five stalls of 0.6.0, slowest from an opening | 60 | Dawn 2, fade 4, dark district 14, healed split under 60 | [Earlier](stalls.md#the-table). Their tests run with every build | Held | |
 | Their median | 10 | The dead hub's is 25 | The same | **Missed** by 2.5 times | It is 22 with no death, as 100 calls need that much air |
-| `nights` on `grid`, slowest from an opening | 60 | 39, from the send | Frozen, 8801, no texts | Held | |
+| `nights` on `grid`, slowest from an opening | 60 | 39, from the send | Late, 8801, no texts | Held | |
 | `nights` on `shore` | 60 | 348, with 9 stalls by the check | The same | **Missed** by 5.8 times. It was over an hour | [In two other seeds](stalls.md#an-hour-at-the-wrong-heir), an heir that is dark with the first copy, and the night's backlog on one trunk |
 | `lost-radios` on `grid` and `shore` | 60 | 25 and 59.6, from the send | The same | Held | |
 | `real-storm` on `grid` | 60 | 7 | The same | Held | |
@@ -29,7 +29,7 @@ The targets ask for means of three fresh seeds with all messages. The machine wa
 | The same with `--satellites 0.1` | 4 | 5.6 | The same | **Missed** by 40% | The same |
 | Texts that wait two hours with a way open | None | None in `nights`, and some in 3 of 200 fault seeds | [Earlier](stalls.md#texts), 1% of the texts | **Missed** | Not traced |
 | A gateway with 4,000 phones and 100,000 texts serves all after a restart | 60 | 2.7 to 4.0, on a real server | Earlier, three runs | Held | |
-| The README lists no stall of an emergency or a call | None | It lists several | Frozen | **Missed** | Scarce duty, a lost record of duty, and a crowd's notes |
+| The README lists no stall of an emergency or a call | None | It lists several | Late | **Missed** | Scarce duty, a lost record of duty, and a crowd's notes |
 | Real processes on which two districts' gateways die at the peak | No stall | 42, against 24 with 0.6.0 | Base, 12103, one run | **Missed** | [The notes of a crowd that moves within a minute](stalls.md#a-crowd-that-moves-within-a-minute) |
 
 `calls` on `grid` had to be no slower than in 0.6.0. These are the p99s until a desk shows the call, with the base.

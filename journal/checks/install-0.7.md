@@ -15,7 +15,7 @@ Each version in [formats.md](../../docs/internals/formats.md) that has a constan
 | IP links, radio frames, the app's link and health reports | 7, 7, 6 and 6 to 8 | None, as no disk keeps them |
 
 - The database's test still named version 9 as the latest, so version 10 had no samples there, and writing them would have replaced those of 0.6.0. It has them now. They passed ten times, and with the clock shifted by five amounts from −2 to +400 days.
-- The county's sample was written again with the frozen build, and passed ten times of ten.
+- The county's sample was written again with the release's build, and passed ten times of ten.
 - A bundle's record gained two fields in bits that were zero, with no new type. 0.6.0's records read as they did.
 - I found no sample that is meant for a truck's records (`1d`, `1e`), the types `13` and `1c`, a passkey's handle or an envelope of version 6 in flight.
 
@@ -52,8 +52,8 @@ Each sample was saved again in many ways, as editors and spreadsheets do.
 
 | command | result |
 | --- | --- |
-| `scripts/check-install.sh`, on the frozen code | The demo ran from the x86-64 archive of 41 MB, and after `cargo install --git` of a local clone. Each time all 294 messages arrived, and every promise held |
-| The README's `harbor scenario`, `sim` and `check` of `storm`, with the frozen build | Every promise held. They took 16 minutes on four busy cores |
+| `scripts/check-install.sh`, on the release's code | The demo ran from the x86-64 archive of 41 MB, and after `cargo install --git` of a local clone. Each time all 294 messages arrived, and every promise held |
+| The README's `harbor scenario`, `sim` and `check` of `storm`, with the release's build | Every promise held. They took 16 minutes on four busy cores |
 | Steps 1 to 8 of the operator's guide, with `harbor sim` for the drill, on the day's first build | Every command worked. The last `watch --once` exits with 1, as its border is down |
 
 Two fixes to the register and to lists of emergencies came after that code. The README's `cargo install --path` and `scripts/test.sh` were not run here, and no ARM archive was built.
