@@ -2,7 +2,7 @@
 
 ## The problem
 
-`front` on `shore` with 5,000 nodes should play its first hour in half an hour, `storm` should take 4,000 s of processor time, and `harbor design` should finish 5,000 sites in 15 minutes. None had been played. **The design now does, and the front still misses.** On real processes, 5,000 nodes keep every promise, and "Saved" misses widely.
+`front` on `shore` with 5,000 nodes should play its first hour in half an hour, `storm` should take 4,000 s of processor time, and `harbor design` should finish 5,000 sites in 15 minutes. None had been played. **The design now does, and the front and the storm still miss.** On real processes, 5,000 nodes keep every promise, and "Saved" misses widely.
 
 Unless a figure says otherwise, it is one run of a development build on 32 cores with a load of 60 to 150.
 
@@ -63,6 +63,9 @@ With all its emergencies, a hundredth of its texts and seed 8101, `storm` was pl
 
 To take 4,000 s, a message may cost about 1 ms, as making the apps and booting take about a quarter of that. So the target turns on the cost of [a node's turn](turns.md) and of the apps, and little on routing.
 Each node also compresses the whole plan as it starts, which is 75 s in all, and about a sixth of a real node's start. That was left, since putting it off would delay the first alert.
+
+**The release misses that by over 2.5 times.** We played the story with satellites, all its 3.06 million messages and seed 12107, once, on 24 threads of an AMD EPYC of 32 cores. A run of 750 processes shared the machine for the first five minutes. It was stopped after 819 s, at second 763 of 900, and had taken 10,004 s of processor time, which is 3.3 ms a message. The earlier 12,066 s were for the whole story, so this shows little gain.
+No promise was broken by then, nothing had stalled, and 3,491 messages were unshown. Emergencies by radio took 1.3, 6.8 and 17.4 s at p50, p99 and worst. That misses the 4 s, and is worse than [the 5.1 s of an earlier build and seed](hurricane.md#what-bounds-the-waits). We did not profile the run, or play the seed twice.
 
 ## The design
 

@@ -219,6 +219,8 @@ Gateways seldom hear of a far backlog, and five of them each took a share. The n
 
 **The whole of that story fails on 750 processes.** It is `calls` with 40,000 residents and all its texts. All gateways of the busiest desk's district and of the most populous other one die at second 90, and return at 170. Half of their people, 2,756 in all, walk to 40 radio nodes within 50 s. By the end at second 280, every promise held, but 42 emergencies and calls had waited for over a minute with a way open. With 0.6.0 it was 24. Each is one run.
 
+As a control we played it on 750 processes with nobody walking, on the release's build and beside a busy simulator. That passes the check narrowly: the slowest took 58 s from its opening.
+
 The simulator repeats it with the emergencies alone, and with the same slowest one. Played on for an hour, that story shows them all, and the slowest waits for 768 s. A trace of one of the two channels has it full from second 110 to the end, mostly with long batches in the emergencies' lane. Those that we read were notes, of one resident each.
 
 Each shelter keeps to its own share of the air, but twenty share the channel. A note joins the emergencies after 10 s, and yields to them only within its own node's queue. The tests above spread their 1,000 walkers over ten minutes, so they never met this.
