@@ -180,3 +180,16 @@ fn every_sender_of_trial_320000571_gets_her_receipt() {
 fn known_issue_a_text_whose_origin_is_wiped_gets_a_second_disk_past_the_share_of_third_copies() {
     play_open("third_copies_full");
 }
+
+/// The mirror's disk hangs for ten minutes. It then hands its copies back, and the ward still counts on them.
+#[test]
+#[should_panic(expected = "with a second disk in reach")]
+fn known_issue_a_mirror_that_has_hung_is_soon_given_its_copies_again() {
+    play_open("420000924");
+}
+
+#[test]
+#[should_panic(expected = "slept through its work")]
+fn known_issue_no_node_of_trial_420001185_sleeps_through_its_work() {
+    play_open("420001185");
+}
