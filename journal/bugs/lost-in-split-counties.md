@@ -56,6 +56,8 @@ Fresh seed 420000541 showed no desk a call. Shrunk, it has one fault and one cal
 
 Two neighbours lead from one part of the county to the other: a chain of links through three counties, and one radio node. A node in the chain is destroyed. By the nodes' counts and our reading of the code, every spare took the chain, which no later round changed. The first county of the chain found no way on, and could not hand the spare back, as that names its own county as a dead end.
 
-Repairs for another county already leave out a county between, in case it drops them. A spare for another part now does so too, once its message is five minutes old. It goes the usual way first, and then once more round one of those counties, by lot (`Doubts::send_again`). Sending it only the other way would fail where that way is the broken one. If both ways that it tries are broken and only a third is whole, the lot finds that only when it leaves out a county that the first two share.
+Repairs for another county already leave out a county between, in case it drops them. A spare for another part now does so too, once its message is five minutes old. It goes the usual way first, then round one county of that way, and then round one of the next way too (`Doubts::send_again`). Sending it only the other way would fail where that way is the broken one. Our first version stopped after the second way, and a second reader, a model, pointed out that two broken ways then still lost the mail.
 
-`mail_for_another_part_tries_a_second_neighbour` fails without this, and `every_call_of_trial_420000541_is_shown` plays the trial.
+`mail_for_another_part_tries_a_second_and_a_third_neighbour` plays those two cases, and `every_call_of_trial_420000541_is_shown` the trial.
+
+**Still open: three broken ways.** A trail names three dead ends, and the spare's own county is one. So if the three best ways between the parts all fail beyond the neighbours that they begin with, a fourth is never tried, and the message is reported as expired. `known_issue_mail_for_another_part_tries_a_fourth_neighbour` plays it. Choosing the first neighbour in turn would need no slot, but a bundle has no field for that, and each node of the county chooses its exit afresh.

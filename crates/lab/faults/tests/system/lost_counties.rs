@@ -122,16 +122,30 @@ fn mail_that_a_forgetful_host_keeps_handing_back_tries_every_border() {
     }
 }
 
-/// Nodes 0 and 3 are one county. The links through three others are cut at node 1, but node 2's radio joins the two.
-#[test]
-fn mail_for_another_part_tries_a_second_neighbour() {
+/// Nodes 0 and 1 are one county, and node 2's radios join them. So many chains of links through two more counties each
+/// seem a better way to node 2, and are cut.
+fn mail_passes_broken_ways(ways: u16) {
+    let chains = (0..ways).map(|way| (3 + 2 * way, 4 + 2 * way));
+    let links = chains.clone().flat_map(|(near, far)| [(0, near, WIFI), (near, far, WIFI), (far, 2, WIFI)]);
+    let (links, letters) = (Vec::from_iter(links), &"aabcdefgh"[..usize::from(3 + 2 * ways)]);
     for pair in [[ANN, BOB], [BOB, ANN]] {
-        let links = [(0, 4, WIFI), (4, 1, WIFI), (1, 2, WIFI)];
-        let mut story = Story::of_counties("abcad", [0, 3], &links, &[&[0, 2], &[2, 3]]);
-        story.at(10, Action::Kill(vec![NodeId(1)]));
+        let mut story = Story::of_counties(letters, [0, 1], &links, &[&[0, 2], &[2, 1]]);
+        story.at(10, Action::Kill(Vec::from_iter(chains.clone().map(|(_, far)| NodeId::numbered(far)))));
         story.send(600, pair, 60);
         story.settles_by(2 * HOUR_S);
     }
+}
+
+#[test]
+fn mail_for_another_part_tries_a_second_and_a_third_neighbour() {
+    (1..=2).for_each(mail_passes_broken_ways);
+}
+
+/// A trail names three counties at most, and such a spare's own is one of them.
+#[test]
+#[should_panic(expected = "unshown")]
+fn known_issue_mail_for_another_part_tries_a_fourth_neighbour() {
+    mail_passes_broken_ways(3);
 }
 
 #[test]

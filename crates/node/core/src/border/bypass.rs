@@ -33,8 +33,15 @@ pub fn bypass<D: Disk>(cx: &mut Context<D>, entry: &Entry, journey: Journey) -> 
 
 /// A way round one of the counties between, if it takes no air that other mail wants.
 pub fn way_round_by_lot<D>(cx: &mut Context<D>, journey: Journey) -> Option<Exit> {
-    let between = Some(cx.routes.counties_between(cx.now, journey)).filter(|it| !it.is_empty())?;
-    let exit = cx.routes.exit_without(cx.now, journey, between[cx.ties.draw() as usize % between.len()])?;
+    way_round_one_more(cx, journey, Trail::NONE)
+}
+
+/// The same for a bundle that leaves out this trail's counties already.
+fn way_round_one_more<D>(cx: &mut Context<D>, journey: Journey, trail: Trail) -> Option<Exit> {
+    let trail = Trail { dead_ends: trail.dead_ends, ..Trail::NONE };
+    let between = Some(cx.routes.counties_ahead(cx.now, journey, trail)).filter(|it| !it.is_empty())?;
+    let trail = trail.with_dead_end(between[cx.ties.draw() as usize % between.len()])?;
+    let exit = cx.routes.exit(cx.now, journey, trail).filter(|exit| exit.is_open)?;
     (exit.is_fast || journey.lane != Lane::Bulk && cx.routes.quiet_since().is_some()).then_some(exit)
 }
 
@@ -64,7 +71,7 @@ impl Doubts {
         let journey = journey(cx, key, entry);
         let exit = match entry.role {
             Role::OwnReceipt => self.way_round(cx, journey)?,
-            _ if is_late_spare => way_round_by_lot(cx, journey)?,
+            _ if is_late_spare => way_round_one_more(cx, journey, entry.trail)?,
             _ if is_first_repair_of_text(entry) || is_from_keeper(cx, entry) || is_sent_back(cx, entry) => {
                 way_round_by_lot(cx, journey)?
             }
@@ -89,13 +96,13 @@ fn is_first_repair_of_text(entry: &Entry) -> bool {
         && entry.lane != Lane::Bulk
 }
 
-/// Whether it is for another part of this county, and has left out no neighbour. One that finds no way on can't hand it back.
+/// Whether it is for another part of this county, and can leave out another. A neighbour that finds no way on can't hand it back.
 fn is_late_spare<D>(cx: &Context<D>, entry: &Entry) -> bool {
     let code = cx.routes.graph().plan().region.code();
     entry.goes_round
         && code.is_some()
         && entry.course.target.county() == code
-        && entry.trail.dead_ends == [code, None, None]
+        && matches!(entry.trail.dead_ends, [first, _, None] if first == code)
         && entry.age(cx.custody.clock.second(cx.now)) >= FIRST_WAIT
 }
 

@@ -279,7 +279,12 @@ impl Router {
 
     /// The counties that a new bundle should pass before its target's.
     pub fn counties_between(&mut self, now: Instant, journey: Journey) -> Vec<CountyCode> {
-        let between = self.exit(now, journey, Trail::NONE).and_then(|exit| {
+        self.counties_ahead(now, journey, Trail::NONE)
+    }
+
+    /// The same for one with this trail.
+    pub fn counties_ahead(&mut self, now: Instant, journey: Journey, trail: Trail) -> Vec<CountyCode> {
+        let between = self.exit(now, journey, trail).and_then(|exit| {
             let (chart, guest) = (self.graph().chart.as_ref()?, self.graph().plan.region.guest(exit.guest)?);
             Some(chart.counties_between(
                 chart.district_of(guest.name)?,
