@@ -189,10 +189,12 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
 - [checks/seeds-of-the-families](checks/seeds-of-the-families.md): 2,899 more, a node that spun, and texts that waited for two hours
+- [checks/seeds-of-0.7](checks/seeds-of-0.7.md): The fresh seeds of 0.7.0, and the two losses that a model traced in them
 - [checks/family-and-groups](checks/family-and-groups.md): What a model found in check-ins, groups and the longer lifetime
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
 - [checks/release](checks/release.md): A model's check of 0.5.0 from outside, and what it left out
+- [checks/release-0.7](checks/release-0.7.md): A model's check of 0.7.0 from outside, and of the upgrade to it
 - [checks/planner](checks/planner.md): What a model found in retuning and signing, and the grid in `us915`
 - [checks/changed-tests-and-names](checks/changed-tests-and-names.md): A model's rulings on the tests changed since 0.4.0, and a call that lost its name
 - [checks/eased-tests](checks/eased-tests.md): A model's rulings on later changes to tests, and the post that reached a removed member
