@@ -10,7 +10,8 @@ import { Underlay } from "./underlay.js";
 import { distance } from "./words.js";
 
 /** @import {Pin, Plot as Points} from "../types.js" */
-/** @typedef {{x: number, y: number, radius: number, pins: Pin[]}} Marker One caller, or all at a gateway who gave no position */
+/** @typedef {{radius: number, pins: Pin[]}} Group One caller, or all at a gateway who gave no position */
+/** @typedef {Group & {x: number, y: number}} Marker */
 
 const MARGIN_PX = 64;
 const DOT_PX = 6;
@@ -52,9 +53,15 @@ export class Plot {
   #points = { gateways: [], callers: [], origin: null };
   /** @type {{east: number, north: number, scale: number} | undefined} Until it is moved, it fits all. */
   #view;
+  /** @type {Group[]} */
+  #groups = [];
   /** @type {Marker[]} */
   #markers = [];
-  #resizes = new ResizeObserver(() => (this.draw(), refreshPlots()));
+  #drawnSize = "";
+  #resizes = new ResizeObserver(() => {
+    if (this.#size() !== this.#drawnSize) this.draw();
+    refreshPlots();
+  });
   #pointedOut;
   #roads = new Underlay(() => this.draw());
   #credit = el("span", { className: "credit" });
@@ -108,7 +115,7 @@ export class Plot {
   show(points, look) {
     const pin = !this.look && points.callers.find(({ contact }) => contact === this.#pointedOut);
     if (!this.look.endsWith(language)) this.#label();
-    [this.#points, this.look] = [points, look];
+    [this.#points, this.#groups, this.look] = [points, grouped(points.callers), look];
     if (pin)
       this.#view = { east: pin.east_km, north: pin.north_km, scale: Math.min(PIXELS_A_KM.near, 4 * this.#fit().scale) };
     this.#canvas.ariaLabel = t("Plot of gateways and open calls: {count}", { count: points.callers.length });
@@ -190,8 +197,13 @@ export class Plot {
     return this.#markers.filter((it) => gap(it) <= Math.max(REACH_PX, it.radius)).sort((a, b) => gap(a) - gap(b))[0];
   }
 
+  #size() {
+    return `${this.#canvas.clientWidth} ${this.#canvas.clientHeight} ${devicePixelRatio}`;
+  }
+
   draw() {
-    const [canvas, { gateways, callers, origin }] = [this.#canvas, this.#points];
+    this.#drawnSize = this.#size();
+    const [canvas, { gateways, origin }] = [this.#canvas, this.#points];
     const { clientWidth: width, clientHeight: height } = canvas;
     if (width === 0 || gateways.length === 0) return;
     [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
@@ -210,7 +222,10 @@ export class Plot {
     setText(this.#credit, this.#roads.credit);
     Object.assign(pen, { font: FONT, textAlign: "center", textBaseline: "middle" });
 
-    this.#markers = markers(callers, at);
+    this.#markers = this.#groups.map(({ radius, pins }) => {
+      const { x, y } = at(pins[0]);
+      return { x, y, radius, pins };
+    });
     // Calls are drawn last, so that no name hides one.
     Object.assign(pen, { fillStyle: ink, strokeStyle: page, lineWidth: 4, lineJoin: "round" });
     const rings = new Map(
@@ -221,7 +236,9 @@ export class Plot {
       gateways.map(([name, place]) => ({ name, ...at(place) })),
       rings,
     );
-    for (const { x, y, radius, pins } of this.#markers) {
+    const isInView = (/** @type {Marker} */ { x, y, radius }) =>
+      Math.max(-x, x - width, -y, y - height) < radius + DOT_PX;
+    for (const { x, y, radius, pins } of this.#markers.filter(isInView)) {
       const [colour, { is_exact }] = [pins.every((pin) => pin.is_taken) ? taken : fresh, pins[0]];
       Object.assign(pen, {
         fillStyle: is_exact ? colour : page,
@@ -257,10 +274,9 @@ export class Plot {
 /**
  * In the order in which to draw them: new callers lie on top.
  * @param {Pin[]} callers
- * @param {(pin: Pin) => {x: number, y: number}} at
- * @returns {Marker[]}
+ * @returns {Group[]}
  */
-function markers(callers, at) {
+function grouped(callers) {
   /** @type {Map<string, Pin[]>} */
   const groups = new Map();
   for (const pin of callers) {
@@ -271,9 +287,7 @@ function markers(callers, at) {
   const rank = (/** @type {Pin[]} */ [{ is_exact, is_taken }]) => (is_exact ? (is_taken ? 0 : 1) : 2);
   const radius = (/** @type {Pin[]} */ pins) =>
     pins[0].is_exact ? DOT_PX / (callers.length > CROWD ? 2 : 1) : DOT_PX + 1 + 3 * String(pins.length).length;
-  return [...groups.values()]
-    .sort((a, b) => rank(a) - rank(b))
-    .map((pins) => ({ ...at(pins[0]), radius: radius(pins), pins }));
+  return [...groups.values()].sort((a, b) => rank(a) - rank(b)).map((pins) => ({ radius: radius(pins), pins }));
 }
 
 /**
