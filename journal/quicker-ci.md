@@ -44,7 +44,7 @@ Plain loops found almost nothing: the test of a reopened modem passed 20,000 tim
 | `phones_that_stop_reading_hold_up_neither_an_app_nor_another_download` | Its request went in several writes, and the stand-in for the node hung up between two | Once | 0 of 40 |
 | `an_address_that_takes_connections_and_says_nothing_is_a_problem_until_the_link_is_up` | After a slow start, a node gives a handshake up to 34 s, and the test waited for 30 | Once | 0 of 19 |
 | The tests of treaties, alerts, mishaps and the operator | Some chose ports by their process's id modulo 50, and some freed a port before its node bound it. A socket now holds each until the test ends | Found by reading | |
-| `mail_crosses_a_shared_channel_and_a_county_that_lies_between` | One run in five takes 38 to 62 s in place of 9, and a wait gave up after 60. The operator's tests now wait for 240 s | It never failed in 167 | |
+| `mail_crosses_a_shared_channel_and_a_county_that_lies_between` | One run in five takes 38 to 62 s in place of 9, and a wait gave up after 60. That wait alone is now 240 s | It never failed in 167 | |
 
 Later loops had no failure in 66,500 runs, most of them with their files on a tmpfs. Each of 240 quick tests ran about 190 times, each of the app's and the daemon's about 40, each of the program's about 20, the engine's quick ones about 30, and its 79 slow ones only about 4. Of those runs, 1,332 shared two cores. The tests that are wholly seeded were not looped. The sample stores also open with the date moved on by up to four days, and the newest by up to 26 hours.
 

@@ -375,7 +375,9 @@ fn mail_crosses_a_shared_channel_and_a_county_that_lies_between() -> Result<()> 
     let ben = office.run("app --folder ben --region moor/region.plan init Ben College")?;
     office.run(&format!("app --folder ana add --name {}", ben.trim()))?;
     office.start("app --folder ben follow")?;
-    office.until("watch bay --once", "border with hill: open by radio")?;
+    // A border by radio can take over a minute to open.
+    let patience = std::time::Duration::from_secs(240);
+    office::within(patience, "border with hill: open by radio", || office.run("watch bay --once"))?;
     office.run("app --folder ana send --to Ben Hello --until delivered --timeout-s 120").map(drop)
 }
 

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
-/// Only a broken network makes a test wait this long. A border by radio can take over a minute to open.
-const PATIENCE: Duration = Duration::from_secs(240);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Office {
     pub folder: TempDir,
@@ -44,7 +43,11 @@ impl Office {
 }
 
 pub fn until(wanted: &str, run: impl Fn() -> Result<String>) -> Result<()> {
-    let ends = Instant::now() + PATIENCE;
+    within(PATIENCE, wanted, run)
+}
+
+pub fn within(patience: Duration, wanted: &str, run: impl Fn() -> Result<String>) -> Result<()> {
+    let ends = Instant::now() + patience;
     while !run().is_ok_and(|said| said.contains(wanted)) {
         ensure!(Instant::now() < ends, "no {wanted:?} in {:?}", run());
         std::thread::sleep(Duration::from_millis(200));
