@@ -12,12 +12,16 @@ Each version in [formats.md](../../docs/internals/formats.md) that has a constan
 | Alerts, notices, records of duty, releases and switches | 4, 1, 2, 1 and 1 | One file each, in their crates' tests |
 | The app's database, and the client's records in it | 10 and 6 | `v10-*.db`, beside those of 1 to 9 |
 | A post office's database, the register's rows and a bell | 1, or a new type of record | `county_of_0_7_carries_on` |
+| The node's records `13`, `1c`, `1d` and `1e` | New types | `a_record_of_version_1_is_read`, in each one's file |
+| The sealed envelope | 6 | `version_6.bin`, with a first text, three more and their train |
+| A passkey's handle and large blob | 1 | One of each kind, in the engine's `tests/people/passkey.rs` |
 | IP links, radio frames, the app's link and health reports | 7, 7, 6 and 6 to 8 | None, as no disk keeps them |
 
 - The database's test still named version 9 as the latest, so version 10 had no samples there, and writing them would have replaced those of 0.6.0. It has them now. They passed ten times, and with the clock shifted by five amounts from −2 to +400 days.
 - The county's sample was written again with the release's build, and passed ten times of ten.
 - A bundle's record gained two fields in bits that were zero, with no new type. 0.6.0's records read as they did.
-- I found no sample that is meant for a truck's records (`1d`, `1e`), the types `13` and `1c`, a passkey's handle or an envelope of version 6 in flight.
+- This check first found no sample that was meant for the node's records `13`, `1c`, `1d` and `1e`, a passkey's handle or an envelope of version 6. It was wrong about passkeys, and the others have one now.
+- The four records' samples were typed from their layouts. Today's encoders give the same bytes for the stops and for the bundle inside `13` and `1e`. The samples of `1c` are only read.
 
 ## Fuzzing
 

@@ -136,3 +136,20 @@ impl Remarks {
         self.is_reply.values().filter(|&&is_reply| is_reply).count() as u64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        let mut remarks = Remarks::default();
+        assert!(remarks.replay(Key(3), b"\x1c\x09\xac\x02\x05\x07\x00"));
+        assert!(remarks.replay(Key(4), b"\x1c\x0a\x2a\x06\x00\x01"));
+        let [stick, truck] =
+            [(9, 300), (10, 42)].map(|(key, whose)| &remarks.copied[&(Key(key), Fingerprint(whose))]);
+        assert!(matches!((stick.bearer, truck.bearer), (Bearer::Stick, Bearer::Truck)));
+        assert_eq!((stick.uptime, stick.record), (Duration::new(5, 7), Some(Key(3))));
+        assert_eq!((truck.uptime, truck.record), (Duration::from_secs(6), Some(Key(4))));
+    }
+}

@@ -149,3 +149,28 @@ fn revive<D: Disk>(cx: &mut Context<D>, key: Key, to: Mailbox) -> Option<()> {
     cx.tally.count("offered_to_twin");
     Some(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        const SAMPLE: &[u8] =
+            b"\x13\x01claimant\x03\0mark\0\0\0\0\x13\x88\0\0\x07\xd0\0\x07\x01\x02\0\x09\x01\x78\0\0\0\0\0sealed";
+        let (served, rest) = decode(SAMPLE).unwrap();
+        let record = Record::decode(&rest.into()).unwrap();
+        assert_eq!(served, [Sender(*b"claimant")]);
+        assert_eq!((&record.bundle.envelope.sealed[..], &record.encode()[..]), (&b"sealed"[..], rest));
+
+        let mut unproven = Unproven::default();
+        assert!(unproven.replay(Key(3), SAMPLE));
+        let name = (Mailbox { home: NodeId(7), hint: 0x0102 }, u32::from_be_bytes(*b"mark"));
+        // It came by air, and was written at 5 s, when it was 2 s old.
+        let worth = (
+            true,
+            Second::after(harbor_bundle::Lifetime(120).duration() + std::time::Duration::from_secs(3)),
+        );
+        assert_eq!(unproven.held[&name], (Key(3), worth, 45));
+    }
+}

@@ -159,3 +159,24 @@ fn read<D: Disk>(cx: &mut Context<D>, key: Key) -> Option<Bundle> {
     let envelope = Envelope { sealed: bytes.slice_ref(sealed), ..bundle.envelope };
     (age < envelope.lifetime.duration()).then_some(Bundle { envelope, age, route: bundle.route })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        const SAMPLE: &[u8] =
+            b"\x1e\x01\x2c\x03\0mark\0\0\0\0\x13\x88\0\0\x07\xd0\0\x07\x01\x02\0\x09\x01\x78\0\0\0\0\0sealed";
+        let (_, record, sealed) = decode(SAMPLE).unwrap();
+        assert_eq!(sealed, b"sealed");
+        assert_eq!([&record.encode(), sealed].concat(), SAMPLE[HEADER_BYTES..]);
+
+        let mut cargo = Cargo::default();
+        assert!(cargo.replay(Key(3), SAMPLE));
+        let copy = &cargo.copies[&(u32::from_be_bytes(*b"mark"), NodeId(9))];
+        assert_eq!((copy.key, copy.stop, copy.lane), (Key(3), NodeId(300), Lane::Text));
+        // It was written at 5 s, when it was 2 s old, and lives for 2^18 s.
+        assert_eq!(copy.expires, Duration::from_secs(3 + (1 << 18)));
+    }
+}

@@ -201,3 +201,24 @@ fn candidates(region: &Region, me: NodeId) -> BTreeSet<NodeId> {
     let can_move = own().all(|link| link.medium != Medium::Fiber);
     peers.filter(|&peer| can_move && !region.is_guest(peer) && !region.node(peer).revoked).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        const SAMPLE: &[u8] = b"\x1d\x02\x02\x01\x09\x02\x02\x02\x05\x00\x01\x04\x01\x10\xac\x02\x07";
+        let stop = |nodes: &[u32], arrived| {
+            let (neighbours, mut reached) =
+                (BTreeSet::from_iter(nodes.iter().copied().map(NodeId)), Nodes::default());
+            neighbours.iter().for_each(|&node| reached.add(node));
+            Stop { neighbours, reached, arrived }
+        };
+        let known = vec![stop(&[1, 9], Duration::from_secs(5)), stop(&[4], Duration::new(300, 7))];
+        let mut stops = Stops::default();
+        assert!(stops.replay(Key(3), SAMPLE));
+        assert!(stops.known == known && stops.record == Some(Key(3)));
+        assert_eq!(postcard::to_extend(&known, vec![STOPS_V1]).unwrap(), SAMPLE);
+    }
+}

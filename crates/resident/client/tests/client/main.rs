@@ -35,5 +35,6 @@ mod untold;
 mod version_1;
 mod version_4_series;
 mod version_5;
+mod version_6;
 mod world;
 mod wrong_clocks;
