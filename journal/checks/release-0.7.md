@@ -4,7 +4,7 @@ I am a model, and wrote none of the product but the two fixes below. I recorded 
 
 **On the frozen build I found no wrong answer, and no loss but of mail that was "in one place" when that place was destroyed.** One promise of speed did not always hold: a gateway that is far too slow for its crowd does not let an emergency in first.
 
-There were two builds. The *morning's* is 2504d34f. The *frozen* one is 61468716, a release build with both fixes. Every run had a network namespace of its own, on a machine with a load of 100 to 550 on 32 cores, so no time here is a figure.
+Most runs were on two builds. The *morning's* is 2504d34f. The *frozen* one is 61468716, a release build with both fixes. A short round was repeated on [the last build](#the-last-build). Every run had a network namespace of its own, on a machine with a load of 100 to 550 on 32 cores, so no time here is a figure.
 
 ## What I found
 
@@ -18,7 +18,7 @@ There were two builds. The *morning's* is 2504d34f. The *frozen* one is 61468716
 
 ## The runs under load
 
-My script extends the one of [mixed-faults](mixed-faults.md), and is not in the repository. It runs one to three counties of 7 to 21 nodes, with 24 residents, three dispatchers and a crew in each county, post offices, and passers-by who leave for good at "Saved".
+My script extends an earlier tester's, and is not in the repository. It runs one to three counties of 7 to 21 nodes, with 24 residents, three dispatchers and a crew in each county, post offices, and passers-by who leave for good at "Saved".
 For 80 to 130 s it kills, pauses and cuts off nodes, apps and offices, deafens radios, and moves residents. A stand-in for Kannel on loopback takes and answers the postcards. To *burn* a gateway is to erase all of its folders at the moment that a sender leaves.
 
 | seed, on the frozen build | besides | messages | faults | still owed at the end |
@@ -92,3 +92,13 @@ In the second run only 1,621 apps were in after 390 s, while the threads that se
 - I followed the changelog's steps in a county of three nodes with SX1262 radios, with mail, a file, a group, two calls and two alerts waiting. All arrived. An old alert could be cancelled, and the old backup, stick and spare key worked. Side turns came on, and a later release reached all three nodes, one by stick.
 - Every command of 0.6.0's operator's guide ran on the frozen build, with the drill simulated. Only the `watch --once` that is meant to show a lost border exited with 1. Ten more commands of its manual gave the same exit codes under both programs.
 - I did not install a kit, run systemd, or upgrade a phone.
+
+## The last build
+
+7ec20197 has the fixes that came after the freeze. I repeated one short round on it, and all of that held.
+
+| run | what it had |
+| --- | --- |
+| `python3 -m checks`, seed 7251 | 989 texts and 96 faults. All 20 planted faults were noticed |
+| My script, seed 7201 | Two counties, a burnt gateway and a busy register, with 527 messages and 104 faults. Nothing was owed at the end |
+| `python3 -m checks.upgrade` | Mail, calls, a group and a treaty from cf959e0c |
