@@ -3,6 +3,7 @@ for other phones that are off. Shed then loses power, Isle is destroyed, and Ben
 Right: Hall shows him its shadows of the texts. (CONTROL: no emergencies, so Hall is 74% full.)"""
 
 import base64
+import itertools
 import os
 import time
 
@@ -52,8 +53,10 @@ while sizes:
     ).returncode:
         sizes.pop()
 zoe = resident("zoe", "hall")
+# One sender's many emergencies would count as texts, for which the room ends at about that mark.
+senders = itertools.cycle(["s1", "s2", "s3"])
 while not CONTROL and percent() < 86:
-    at(0, "s1", "send", "--to", zoe, "--emergency", base64.b64encode(os.urandom(145)).decode())
+    at(0, next(senders), "send", "--to", zoe, "--emergency", base64.b64encode(os.urandom(145)).decode())
 kill(shed, isle)
 open_at(0, "ben")
 is_whole = until(lambda: time.sleep(2) or len(received("ben", ana)) == 3, 270)
