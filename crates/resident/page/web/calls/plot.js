@@ -10,8 +10,7 @@ import { Underlay } from "./underlay.js";
 import { distance } from "./words.js";
 
 /** @import {Pin, Plot as Points} from "../types.js" */
-/** @typedef {{radius: number, pins: Pin[]}} Group One caller, or all at a gateway who gave no position */
-/** @typedef {Group & {x: number, y: number}} Marker */
+/** @typedef {{x: number, y: number, radius: number, pins: Pin[]}} Marker One caller, or all at a gateway who gave no position */
 
 const MARGIN_PX = 64;
 const DOT_PX = 6;
@@ -53,15 +52,9 @@ export class Plot {
   #points = { gateways: [], callers: [], origin: null };
   /** @type {{east: number, north: number, scale: number} | undefined} Until it is moved, it fits all. */
   #view;
-  /** @type {Group[]} */
-  #groups = [];
   /** @type {Marker[]} */
   #markers = [];
-  #drawnSize = "";
-  #resizes = new ResizeObserver(() => {
-    if (this.#size() !== this.#drawnSize) this.draw();
-    refreshPlots();
-  });
+  #resizes = new ResizeObserver(() => (this.draw(), refreshPlots()));
   #pointedOut;
   #roads = new Underlay(() => this.draw());
   #credit = el("span", { className: "credit" });
@@ -115,7 +108,7 @@ export class Plot {
   show(points, look) {
     const pin = !this.look && points.callers.find(({ contact }) => contact === this.#pointedOut);
     if (!this.look.endsWith(language)) this.#label();
-    [this.#points, this.#groups, this.look] = [points, grouped(points.callers), look];
+    [this.#points, this.look] = [points, look];
     if (pin)
       this.#view = { east: pin.east_km, north: pin.north_km, scale: Math.min(PIXELS_A_KM.near, 4 * this.#fit().scale) };
     this.#canvas.ariaLabel = t("Plot of gateways and open calls: {count}", { count: points.callers.length });
@@ -197,13 +190,8 @@ export class Plot {
     return this.#markers.filter((it) => gap(it) <= Math.max(REACH_PX, it.radius)).sort((a, b) => gap(a) - gap(b))[0];
   }
 
-  #size() {
-    return `${this.#canvas.clientWidth} ${this.#canvas.clientHeight} ${devicePixelRatio}`;
-  }
-
   draw() {
-    this.#drawnSize = this.#size();
-    const [canvas, { gateways, origin }] = [this.#canvas, this.#points];
+    const [canvas, { gateways, callers, origin }] = [this.#canvas, this.#points];
     const { clientWidth: width, clientHeight: height } = canvas;
     if (width === 0 || gateways.length === 0) return;
     [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
@@ -222,10 +210,7 @@ export class Plot {
     setText(this.#credit, this.#roads.credit);
     Object.assign(pen, { font: FONT, textAlign: "center", textBaseline: "middle" });
 
-    this.#markers = this.#groups.map(({ radius, pins }) => {
-      const { x, y } = at(pins[0]);
-      return { x, y, radius, pins };
-    });
+    this.#markers = markers(callers, at);
     // Calls are drawn last, so that no name hides one.
     Object.assign(pen, { fillStyle: ink, strokeStyle: page, lineWidth: 4, lineJoin: "round" });
     const rings = new Map(
@@ -236,9 +221,7 @@ export class Plot {
       gateways.map(([name, place]) => ({ name, ...at(place) })),
       rings,
     );
-    const isInView = (/** @type {Marker} */ { x, y, radius }) =>
-      Math.max(-x, x - width, -y, y - height) < radius + DOT_PX;
-    for (const { x, y, radius, pins } of this.#markers.filter(isInView)) {
+    for (const { x, y, radius, pins } of this.#markers) {
       const [colour, { is_exact }] = [pins.every((pin) => pin.is_taken) ? taken : fresh, pins[0]];
       Object.assign(pen, {
         fillStyle: is_exact ? colour : page,
@@ -274,9 +257,10 @@ export class Plot {
 /**
  * In the order in which to draw them: new callers lie on top.
  * @param {Pin[]} callers
- * @returns {Group[]}
+ * @param {(pin: Pin) => {x: number, y: number}} at
+ * @returns {Marker[]}
  */
-function grouped(callers) {
+function markers(callers, at) {
   /** @type {Map<string, Pin[]>} */
   const groups = new Map();
   for (const pin of callers) {
@@ -287,7 +271,9 @@ function grouped(callers) {
   const rank = (/** @type {Pin[]} */ [{ is_exact, is_taken }]) => (is_exact ? (is_taken ? 0 : 1) : 2);
   const radius = (/** @type {Pin[]} */ pins) =>
     pins[0].is_exact ? DOT_PX / (callers.length > CROWD ? 2 : 1) : DOT_PX + 1 + 3 * String(pins.length).length;
-  return [...groups.values()].sort((a, b) => rank(a) - rank(b)).map((pins) => ({ radius: radius(pins), pins }));
+  return [...groups.values()]
+    .sort((a, b) => rank(a) - rank(b))
+    .map((pins) => ({ ...at(pins[0]), radius: radius(pins), pins }));
 }
 
 /**

@@ -27,10 +27,8 @@ export class Underlay {
 
   /** @param {() => void} onReady */
   constructor(onReady) {
-    // A desk's plot is hidden while a call is open, but that call's own plot may be asked for at any moment.
-    opening ??= open().catch(() => undefined);
     this.#render = coalesced(async () => {
-      const roads = await opening;
+      const roads = await (opening ??= open().catch(() => undefined));
       const frame = this.#wanted;
       if (!roads || !frame) return;
       const picture = await roads.draw(frame.origin, frame.view, frame.width, frame.height);
