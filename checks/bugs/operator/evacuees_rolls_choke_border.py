@@ -33,7 +33,7 @@ def arrive(who):
 with ThreadPoolExecutor(6) as pool:
     list(pool.map(arrive, [f"evacuee{n}" for n in range(4000)]))
 waits = []
-while time.time() < end and max(waits, default=0) < 45:
+while not waits or (time.time() < end and max(waits) < 45):
     arrive(f"late{len(waits)}")
     began = time.time()
     send("hal", "ben", f"Text {len(waits)}", "delivered", 180)
