@@ -64,3 +64,7 @@ Later loops had no failure in 66,500 runs, most of them with their files on a tm
 | Shedding | Both tests play 50 callers and 80. With 80, ten must still be shed. With 50, the floor is the four that a node sheds at once: eight seeds shed four to seven, as shedding is paced and that jam ends after 6 s. So the old floor of ten does not hold for 50 |
 | The mirror's trial | `mirror_goes_on_trial_behind_a_cut_link` has the lost story, written anew from its description. Both stories publish once, to a node that stays up. Each passed seven times in seven. The new one was not tried on a program without the rule |
 | `design_ignores_slow_link` | It keeps 700 s. The 200 s was the rig's default for any command, and the script never named it. Its promise, the verdict and the drill's 3,600 s, is unchanged. The design takes 235 s of processor time in 0.6.0 itself |
+
+### Two scripts
+
+`full_holder_drops_shadows` broke in its set-up in 10 runs of 80. It filled a store to 86% with one sender's emergencies, whose later ones count as texts and are refused at about that mark. With three senders, 50 set-ups of 50 reached it. `evacuees_rolls_choke_border` broke once on an overloaded machine, as its set-up had left no time for any text. It now always sends one.

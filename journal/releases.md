@@ -1,5 +1,92 @@
 # Each release against the one before
 
+## 0.7.0 against 0.6.0
+
+0.7.0 adds the register, triage, notices, updates and side turns, and ends the losses and wrong answers that 0.6.0 listed. [The changelog](../CHANGELOG.md) has the rest. **Most targets of speed were missed, and a hurricane's 5,000 nodes keep their promises but not their pace.** All testers and readers were models.
+
+### The release's check
+
+| check | result |
+| --- | --- |
+| A record of clients' requests against the promises | [Ten runs under load](checks/release-0.7.md), with 7,736 messages, gave no wrong answer. Mail was lost only when it was "in one place" and that place was destroyed. A starved gateway did not always let emergencies in first. One run was repeated after the later fixes but the last, which concerns split counties. Expiry, wrong clocks, full stores and phones were not covered |
+| Fresh fault seeds | **Missed: fewer than the 10,000 were played,** and on several builds. [Their entry](checks/seeds-of-0.7.md) has the count. They showed two ways to lose a message, and about 5% of those with the check of stalls failed it |
+| Upgrading a running network from 0.6.0 | It passes. Following the changelog's steps showed that they were in the wrong order, and that a Pi's kit kept the old unit. Both are mended |
+| Samples, fuzzers and installing | [Every earlier sample opens](checks/install-0.7.md). 21 fuzzers ran for 90 s each, and found one crash, which is mended. Four small parsers have no fuzzer. The demo ran from an archive and from a git URL, a few fixes before the release |
+| `storm` on 750 processes, three times in turn with 0.6.0 | [Every promise held](turns.md#the-release-against-060). It takes 0.75 times the processor time and 0.43 times the flash. Emergencies take 3.4 s at p99 in both. "Saved" is worse, at 66 ms against 45, and so is the largest node, at 39 MB against 32 |
+
+The last checks found four more losses and wrong answers: two in the register, one in the radio's custody, and one in split counties. They are mended, but for a rare remainder of the last. So each new look still finds some, and more are likely.
+
+### Losses and wrong answers
+
+| target | verdict |
+| --- | --- |
+| Each known one is fixed, or is a limit that a second reader failed to refute | Held for those of 0.6.0, and [the limits](../docs/limits.md) have the second kind. **Two newer ones are open,** in which mail can expire although it had a way |
+| The saved scripts and trials pass | Held, but for one script. Replacing the operator's key with no region file still drops the desks, which is [a stated limit](deputies.md). `region recover` keeps them |
+| 5,000 fresh seeds lose nothing and give no wrong answer | **Missed.** Fewer were played, and they found two losses, whose saved trials now pass |
+| The demo passes, and `storm` keeps every promise on 750 processes | Held |
+
+### Emergencies while machines fail, and side turns
+
+[The radio's targets](targets-of-the-radio.md) has every row, with its seeds and its bound. In short:
+
+| target | verdict |
+| --- | --- |
+| The five stalls of 0.6.0 end within 60 s, and 10 at the median | The first held. One story's median is 25 s |
+| `nights`, `real-storm` and `lost-radios` within 60 s | Held on `grid`, and for `lost-radios` on `shore`. The other two take 348 and 3,141 s there |
+| Texts in `nights` within 2.5 times their control | Not measured |
+| `calls` within 12 s | Held on `shore`. `mesh` takes 22 s |
+| The city within 60 s | Missed, at 110 s, with no gain |
+| 5,000 nodes within 10 s, and 4 s with satellites | Missed, at 15.1 s with 1% of the texts, and 6.8 s with all |
+| No text waits two hours with a way open | Missed in 3 of 200 fault seeds |
+| A gateway serves 4,000 phones within a minute of its restart | Held, at 4 s |
+| No known stall of an emergency, and none when a district dies on real processes | Missed. That run had 42 stalls, against 24 with 0.6.0 |
+| Texts on the plain radio | Missed by 9 to 34%, with no gain |
+| Texts with quicker rates alone | Missed by 1 to 3% |
+| Texts with 16 side frequencies | Missed by 29 to 36%. The median is 3.9 times quicker than on the plain radio, where the aim was 5 |
+| The same on poor paths | Missed by 1.7 to 2.4 times |
+| Texts with side turns on `mesh`, and on `shore` | Held on `mesh`. Missed on `shore` by 3.3 times, with no gain |
+| A tenth as many files are refused | Missed, at a fifth |
+| Emergencies are no slower with side turns, which admitted no miss | Held on `grid` and `mesh`, and in `pests`, `siege` and `hotline`. **Missed on `shore`,** by 14% in the mean and by 78% on the median coast |
+
+### A cheaper gateway, and 5,000 nodes
+
+[turns.md](turns.md) and [five-thousand.md](five-thousand.md) have the bounds. Four of the five changes are built, and the first in part. The gain of three by themselves is unknown.
+
+| figure | target | measured | verdict |
+| --- | --- | --- | --- |
+| The storm's processor time, against 0.6.0 | 0.4 times | 0.75 | Missed |
+| A message's processor time and flash | 1.5 ms, 8 KB | 4.0 ms, 10.3 KB | Missed |
+| A Pi has 5,000 phones back after a restart | 45 s | 29 to 31 s | Held |
+| Its emergencies in a flood, and in that restart | 0.5 and 5 s | 1.7 and 7 s | Missed |
+| The slowest message that needs no radio | 2 s | 3.2 to 8.7 s | Missed |
+| Simulating `storm` on 5,000 nodes | 4,000 s | Over 10,000 s | Missed by over 2.5 times |
+| The first hour of `front` | 30 minutes | About 50, guessed from its first 4% | Missed |
+| `harbor design` for 5,000 sites | 15 minutes | 3 to 15 | Held. Its verdict was never compared with a whole simulation |
+| "Saved" on 5,000 processes, p99 | 250 ms | 87 s, and about 1 s in most districts | Missed. Every promise held, and 1.9% were still unshown after 15 minutes |
+
+### The features
+
+| target | verdict |
+| --- | --- |
+| A look-up by phone number is true, and slows no emergency | [Held](register.md), on one seed of `storm-long` |
+| A truck brings every text, and a flooded office keeps its desks | Held |
+| An idle satellite link takes under 10 MB a day | Held |
+| 30 real nodes pass both kinds of update under load, with a prepared phone offline | Held |
+| A release that crashes is rolled back everywhere | Held, on five nodes |
+| A solar county keeps every promise for three weeks | [Held](trucks.md) on 61 nodes and two seeds, with earlier builds. One text of 57,000 expired in each, and its sender was told |
+| A newcomer follows the operator's guide | [Held](checks/engineer-and-advocate.md) |
+| Triage, notices, the first screen, the map and the bell work in a browser, across a radio hop and a restart | Held |
+| With 5,000 calls, the queue, a search and the map answer within 200 ms, and `harbor app calls` within 1 s | The queue, a search and the command held, at 112, 138 and 401 ms. **The map missed, at 210 ms.** [A patch](../experiments/lighter-map/README.md) waits |
+| `calls` on `grid` is no slower | Held over nine seeds, at 2.7 s against 3.05. The three with all their texts are 6% slower |
+
+### The manual and CI
+
+| target | verdict |
+| --- | --- |
+| docs/ has about 45,000 words | Missed by 8%, at 48,600 by `wc -w`, which counts the tables' marks |
+| CI takes at most 25 minutes | Held, at 17.5 minutes on a fresh machine |
+| No test fails only now and then | Each round of repeated runs still found more, among [the Rust tests](quicker-ci.md), [the browsers'](browser-tests.md) and the scripts. Three causes were in the product. All that were traced are mended, and more may remain |
+
 ## 0.6.0 against 0.5.0
 
 0.6.0 fixes bugs, and adds no feature. [The changelog](../CHANGELOG.md) says what was fixed, [bugs/](bugs) has a file for each, and [the README](../README.md#known-issues) lists what is still open. Each round of testers, all models, still found new bugs, the last one three.
