@@ -36,7 +36,7 @@ The last checks found four more losses and wrong answers: two in the register, o
 | Texts in `nights` within 2.5 times their control | Not measured |
 | `calls` within 12 s | Held on `shore`. `mesh` takes 22 s |
 | The city within 60 s | Missed, at 110 s, with no gain |
-| 5,000 nodes within 10 s, and 4 s with satellites | Missed, at 15.1 s with 1% of the texts, and 6.8 s with all |
+| 5,000 nodes within 10 s, and 4 s with satellites | Missed, at 15.1 s with 1% of the texts. With satellites and all texts it is 6.8 s |
 | No text waits two hours with a way open | Missed in 3 of 200 fault seeds |
 | A gateway serves 4,000 phones within a minute of its restart | Held, at 4 s |
 | No known stall of an emergency, and none when a district dies on real processes | Missed. That run had 42 stalls, against 24 with 0.6.0 |
