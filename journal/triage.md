@@ -76,4 +76,38 @@ The target is in wall time, so the release build was then timed on an idle 32-co
 
 The map misses in six rounds of nine, by up to 55 ms, and never in a run's first round. That was not traced. The plot draws every caller once before its roads are ready and once after, which is where I would look.
 
+### Drawing less
+
+These changes are not in the product. They are kept as [a patch](../experiments/lighter-map/README.md), which "new" means below.
+
+The plot was traced with 5,000 made-up callers, on a loaded machine. The changes were added in this order, and each left the canvas's pixels the same in three views. The times are of the script in `Plot.draw` for one opening of the map, and are too noisy to rank the changes closely.
+
+| | draws | markers in each | milliseconds |
+| --- | --- | --- | --- |
+| Before | 3 | 3,752 | 51 to 99 |
+| Skip callers that are out of view | 3 | 1,428 | 45 and 50 |
+| Group the callers once for each answer | 3 | 1,428 | 25 and 36 |
+| Don't draw again for a size already drawn | 2 | 1,428 | 19 to 26 |
+
+With the last came a guess about the later rounds. They reload with a call open, which hides the desk's plot, so the road map's library was fetched only when the map was asked for. With the patch, a desk opens it as its page loads. That was not timed by itself.
+
+The release builds before and after all four were then timed alternately, with the same command and kind of machine as above. The host took processor time from two runs: the processors waited 628 s in all in the new code's second, 210 s in the old code's third, and about 1 s in each other.
+
+| | code | first run | second | third | median |
+| --- | --- | --- | --- | --- | --- |
+| The map | old | 150, **221**, **205** | 157, **247**, 199 | 144, **227**, **203** | **203** |
+| | new | 186, 196, 199 | **216**, **290**, **290** | 189, **227**, 161 | 199 |
+| The queue | old | 110, 110, 103 | 111, 129, 125 | 117, 107, 130 | 111 |
+| | new | 152, 121, 110 | **202**, 181, 174 | 108, 115, 106 | 121 |
+| A search | old | 137, 119, 124 | 146, 139, 178 | 198, 129, 192 | 139 |
+| | new | 136, 190, 164 | **228**, **205**, **244** | 143, 139, 178 | 178 |
+| `harbor app calls` | old | 416, 382, 376 | 394, 431, 421 | 365, 411, 353 | 394 |
+| | new | 537, 498, 509 | 638, 621, 710 | 381, 456, 499 | 509 |
+
+**This shows no gain.** The map's new median lies inside the old range. It misses in four rounds of nine, against five, and in one of the six that the host left alone. Its first rounds are slower, at 186 and 189 ms against 144 to 157, and that was not traced. `harbor app calls` runs none of the changed code and was slower too, so the noise is as large as any effect. The benchmark was not repeated.
+
+**A wrong guess.** The callers were not most of the wait. In the trace, over 100 ms still passed between the first draw and the one with roads, so the making of the roads' picture is the place to look next.
+
+### After a restart
+
 After its gateway restarts, such a desk is handed calls again in bursts at doubling pauses, and each burst holds the app for about 0.7 s. That was not traced.
