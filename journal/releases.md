@@ -76,7 +76,7 @@ The last checks found four more losses and wrong answers: two in the register, o
 | A solar county keeps every promise for three weeks | [Held](trucks.md) on 61 nodes and two seeds, with earlier builds. One text of 57,000 expired in each, and its sender was told |
 | A newcomer follows the operator's guide | [Held](checks/engineer-and-advocate.md) |
 | Triage, notices, the first screen, the map and the bell work in a browser, across a radio hop and a restart | Held |
-| With 5,000 calls, the queue, a search and the map answer within 200 ms, and `harbor app calls` within 1 s | The queue, a search and the command held, at 112, 138 and 401 ms. **The map missed, at 210 ms.** [A patch](../experiments/lighter-map/README.md) waits |
+| With 5,000 calls, the queue, a search and the map answer within 200 ms, and `harbor app calls` within 1 s | The queue, a search and the command held, at 112, 138 and 401 ms. **The map missed, at 210 ms.** [Drawing less](../experiments/lighter-map/README.md) gained nothing |
 | `calls` on `grid` is no slower | Held over nine seeds, at 2.7 s against 3.05. The three with all their texts are 6% slower |
 
 ### The manual and CI
