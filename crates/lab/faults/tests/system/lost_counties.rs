@@ -152,3 +152,10 @@ fn known_issue_mail_for_another_part_tries_a_fourth_neighbour() {
 fn every_call_of_trial_420000541_is_shown() {
     play_open("420000541");
 }
+
+/// The one node that joined her shelter to her county is destroyed. Her home stands, and never hears that she has moved.
+#[test]
+#[should_panic(expected = "never shown")]
+fn known_issue_mail_follows_a_reader_to_a_part_that_only_a_neighbour_joins() {
+    play_open("cut_off_reader");
+}
