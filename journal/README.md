@@ -189,7 +189,7 @@ The commits of most of the work on 0.7.0 were joined into one, which follows 0.6
 - [checks/seeds-of-crowds](checks/seeds-of-crowds.md): 2,500 seeds with pockets and crowds, and the three bugs that a model traced in them
 - [checks/seeds-after-the-storm](checks/seeds-after-the-storm.md): More fresh seeds, and an age that overruled a date
 - [checks/seeds-of-the-families](checks/seeds-of-the-families.md): 2,899 more, a node that spun, and texts that waited for two hours
-- [checks/seeds-of-0.7](checks/seeds-of-0.7.md): The fresh seeds of 0.7.0, and the two losses that a model traced in them
+- [checks/seeds-of-0.7](checks/seeds-of-0.7.md): The fresh seeds of 0.7.0, and the three losses that a model traced in them
 - [checks/family-and-groups](checks/family-and-groups.md): What a model found in check-ins, groups and the longer lifetime
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [checks/counties](checks/counties.md): What a model found across borders, and its rulings on the known bugs of counties
