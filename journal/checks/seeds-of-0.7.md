@@ -46,7 +46,7 @@ The first two rows are the 3,266 seeds that were to be 5,000. All 17 saved trial
 
 In 420030321 the reader moves to radio-7 of her own county. Radio-1, which joined that to the rest, is destroyed, so only the neighbour's gateway-5 does now. Her home stands, and a log of its routing shows that it takes her to be there for three days. The text and all its repairs wait at the home. They have no rounds, as those are only for a home with no route.
 
-The same region loses a text with three steps: radio-1 is destroyed, she moves, and the text is sent. The nodes then count no spare that goes round, so her notes never try the neighbour. 0.6.0 loses a text in that region too, with radio-3 also destroyed. We did not find why radio-7 sends no spare. Our guess is the search for doors, which [has ruled out living ones before](../bugs/lost-in-split-counties.md). Mail now tries every door in later rounds, but notes still do not, and giving them such rounds is the cure to try first. `known_issue_mail_follows_a_reader_to_a_part_that_only_a_neighbour_joins` plays the three steps.
+The same region loses a text with three steps: radio-1 is destroyed, she moves, and the text is sent. With radio-3 also destroyed, as in the seed, the nodes count no spare that goes round, so her notes never try the neighbour. 0.6.0 loses the text in that form too. We did not find why radio-7 sends no spare. Our guess is the search for doors, which [has ruled out living ones before](../bugs/lost-in-split-counties.md). Mail now tries every door in later rounds, but notes still do not, and giving them such rounds is the cure to try first. `known_issue_mail_follows_a_reader_to_a_part_that_only_a_neighbour_joins` plays the three steps.
 
 ## Stalls
 
