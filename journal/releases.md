@@ -9,20 +9,20 @@
 | check | result |
 | --- | --- |
 | A record of clients' requests against the promises | [Ten runs under load](checks/release-0.7.md), with 7,736 messages, gave no wrong answer. Mail was lost only when it was "in one place" and that place was destroyed. A starved gateway did not always let emergencies in first. One run was repeated after the later fixes but the last, which concerns split counties. Expiry, wrong clocks, full stores and phones were not covered |
-| Fresh fault seeds | **Missed: fewer than the 10,000 were played,** and on several builds. [Their entry](checks/seeds-of-0.7.md) has the count. They showed two ways to lose a message, and about 5% of those with the check of stalls failed it |
+| Fresh fault seeds | **Missed: 6,524 of the 10,000 were played,** 1,484 of them on the release's code. [43 failed](checks/seeds-of-0.7.md). Three showed ways to lose a message, and 33 of the 654 with the check of stalls failed it |
 | Upgrading a running network from 0.6.0 | It passes. Following the changelog's steps showed that they were in the wrong order, and that a Pi's kit kept the old unit. Both are mended |
 | Samples, fuzzers and installing | [Every earlier sample opens](checks/install-0.7.md). 21 fuzzers ran for 90 s each, and found one crash, which is mended. Four small parsers have no fuzzer. The demo ran from an archive and from a git URL, a few fixes before the release |
 | `storm` on 750 processes, three times in turn with 0.6.0 | [Every promise held](turns.md#the-release-against-060). It takes 0.75 times the processor time and 0.43 times the flash. Emergencies take 3.4 s at p99 in both. "Saved" is worse, at 66 ms against 45, and so is the largest node, at 39 MB against 32 |
 
-The last checks found four more losses and wrong answers: two in the register, one in the radio's custody, and one in split counties. They are mended, but for a rare remainder of the last. So each new look still finds some, and more are likely.
+The last checks found five more losses and wrong answers: two in the register, one in the radio's custody, and two in split counties. Of the last two, one is open and the other has a rare remainder. So each new look still finds some, and more are likely.
 
 ### Losses and wrong answers
 
 | target | verdict |
 | --- | --- |
-| Each known one is fixed, or is a limit that a second reader failed to refute | Held for those of 0.6.0, and [the limits](../docs/limits.md) have the second kind. **Two newer ones are open,** in which mail can expire although it had a way |
+| Each known one is fixed, or is a limit that a second reader failed to refute | Held for those of 0.6.0, and [the limits](../docs/limits.md) have the second kind. **Three that were found since are open,** in which mail can expire although it had a way |
 | The saved scripts and trials pass | Held, but for one script. Replacing the operator's key with no region file still drops the desks, which is [a stated limit](deputies.md). `region recover` keeps them |
-| 5,000 fresh seeds lose nothing and give no wrong answer | **Missed.** Fewer were played, and they found two losses, whose saved trials now pass |
+| 5,000 fresh seeds lose nothing and give no wrong answer | **Missed.** 3,266 were played with those kinds. The fresh seeds of all kinds found three losses, of which one is open |
 | The demo passes, and `storm` keeps every promise on 750 processes | Held |
 
 ### Emergencies while machines fail, and side turns
