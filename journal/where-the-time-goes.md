@@ -82,6 +82,29 @@ This is the reference `storm`, seed 12077, on 750 processes with `sx1262`, cut t
 
 That is 0.67 times the processor time, against a target of 0.4. The slowest emergency was not traced.
 
+## The table for 0.7.0
+
+This is the same `storm` and seed on 750 processes with the release's code, on the plain radio, sampled in the same way on another machine of 32 cores. It is one run. The machine was idle through the burst, but from about second 515 it also ran the tests. That may have slowed the texts' tail and the receipts. The limits are those above.
+
+| phase | messages | half of the nodes | 90% | the last | wait, p50 | p99 | limit for the p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Saved | 238,969 | 115 | 120 | 120 | 0.019 | 0.063 | About 0.02 |
+| Shown, with no radio | 124,672 | 120 | 120 | 120 | 0.008 | 0.029 | About 0.01 |
+| Emergencies shown, by radio | 761 | 101 | 118 | 124 | 0.91 | 4.4 | 0.3 a hop |
+| Texts shown, by radio | 113,266 | 488 | 611 | 735 | 247 | 453 | About 300 |
+| Their receipts | 113,266 | 677 | 822 | After the story's end | 252 | 701 | About 300 |
+
+| in percent | computing | the busiest | awaiting a core | on disk | its channel is busy |
+| --- | --- | --- | --- | --- | --- |
+| A gateway, in the burst | 5.9 | 9.5 | 0.2 | 0.7 | 27, and at most 68 |
+| A radio node, in the burst | 0.26 | 0.79 | 0.03 | 0.01 | The same |
+| A gateway, until the texts' 90% | 2.0 | 2.9 | 6.5 | 0.3 | 64, from 45 to 71 |
+| A radio node, until then | 0.30 | 0.49 | 2.7 | 0.01 | The same |
+
+Every promise held, with no stall. When the story ended at second 900, four files were still unshown and 189 messages had no receipt.
+
+**The storm still waits for the air.** The texts' p99 is 1.5 times its limit. Their tail is 124 s, against 36 with 0.6.0, and is 1 to 5 texts at each of the last five nodes. We did not separate the busy machine from the release as its cause. The emergencies' p99 is a second above [that of three runs with no sampler](turns.md#the-release-against-060), on another seed.
+
 ## What to do about it
 
 1. Give texts more air. Perfect routes and order on one frequency would leave the p99 at 22 minutes.
